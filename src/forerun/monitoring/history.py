@@ -65,6 +65,24 @@ def decode_history(job: JobRecord, data: bytes) -> JobHistory:
     return HISTORY_FORMAT.decode(zlib.decompress(data)) if data else JobHistory([Point(job.submitted_at)])
 
 
+class StatusesByJob:
+    """Splits the schedulers' statuses, so that a reader of every job need not search all partitions for each."""
+
+    def __init__(self, schedulers: Sequence[SchedulerStatus]) -> None:
+        self._schedulers = schedulers
+        self._partitions: dict[tuple[int, int], list[PartitionStatus]] = {}  # By job key and scheduler index.
+        for index, scheduler in enumerate(schedulers):
+            for partition in scheduler.partitions:
+                self._partitions.setdefault((partition.job_key, index), []).append(partition)
+
+    def select_job(self, job_key: int) -> list[SchedulerStatus]:
+        """Return every scheduler's status, with only the partitions of one job."""
+        return [
+            replace(scheduler, partitions=self._partitions.get((job_key, index), []))
+            for index, scheduler in enumerate(self._schedulers)
+        ]
+
+
 def select_live_partitions(job: JobRecord, schedulers: Sequence[SchedulerStatus]) -> dict[int, PartitionStatus]:
     """Return the status with the highest epoch for each partition of a running job."""
     if job.state != "running":

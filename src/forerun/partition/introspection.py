@@ -17,6 +17,7 @@ from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.partition.state.outputs import BlobOutput
 
 SLOW_COMMIT_S = 1.0
+MAX_SUMMARY_AGE_S = 10.0  # A client or a store merges a status with summaries that it has read up to this long before.
 MAX_LEVEL_BINS = 32  # Keeps the cost of a reply independent of the graph's depth.
 MAX_LISTED_STALLS = 3
 STATE_NAMES: dict[int, TaskState] = {
@@ -58,6 +59,13 @@ def build_partition_status(
         levels=_count_levels(parts, level_count) if level_count else None,
         disagreeing_steps=parts.attribution.list_disagreeing_steps(),
     )
+
+
+def is_summary_final(reactor: PartitionReactor, now: float) -> bool:
+    """Return whether the partition is a committed part of an open job, whose status adds nothing to its summary."""
+    commits = reactor.parts.commits
+    is_committed = commits.committed_count == reactor.task_count and not commits.in_flight
+    return is_committed and reactor.claim.job.may_grow and now > commits.appended_at + MAX_SUMMARY_AGE_S
 
 
 def _count_levels(parts: Components, level_count: int) -> LevelCounts:

@@ -38,12 +38,9 @@ class JobProgress:
         self._weights.pop(scheduler, None)
         self._dormant_counts.pop(scheduler, None)
 
-    def change_partitions(self, added: dict[PartitionKey, JobRecord], removed_keys: set[PartitionKey]) -> None:
-        """An added partition has an equal part of its job until the next call of update_shares."""
-        self.version += 1
-        self.shares |= {key: 1 / job.partition_count for key, job in added.items()}
-        for key in removed_keys:
-            del self.shares[key]
+    def add_provisional_share(self, key: PartitionKey, job: JobRecord) -> None:
+        """Give a new partition an equal part of its job until the next call of update_shares."""
+        self.shares[key] = 1 / job.partition_count
 
     def update_shares(
         self,

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from math import ceil
 
 from forerun.costs.samples import decode_samples
 from forerun.costs.table import CostTable
@@ -13,6 +14,8 @@ from forerun.placement.tables import Partition
 from forerun.scheduler.routing import PeerOutbox
 from forerun.sink.records import Assignments, JobRecord
 
+MAX_REFRESHED_COUNT = 64  # Of the partitions without running tasks, in one exchange. They take turns.
+
 
 class CostExchange:
     """Keeps a table for every running job, because this scheduler may take over one of its partitions."""
@@ -22,6 +25,7 @@ class CostExchange:
         self._partitions = partitions
         self._tables = defaultdict[int, CostTable](CostTable)  # By job key.
         self._sent: dict[PartitionKey, bytes] = {}
+        self._exchange_count = 0
 
     def add_partition(self, reactor: PartitionReactor) -> None:
         if _has_other_partitions(reactor.claim.job):
@@ -41,9 +45,11 @@ class CostExchange:
         answering = (each for each in workers if each.is_responsive and each.silent_checks <= BUSY_PING_CHECKS)
         slot_s = LIVENESS_INTERVAL_S * sum(worker.size.slots for worker in answering)
         previous, self._sent = self._sent, {}
-        for key, (reactor, _) in self._partitions.items():
+        self._exchange_count, stride = self._exchange_count + 1, ceil(len(self._partitions) / MAX_REFRESHED_COUNT)
+        for index, (key, (reactor, _)) in enumerate(self._partitions.items(), self._exchange_count):
             if not reactor.is_settled:
-                reactor.costs.refresh_estimates()
+                if reactor.running_count or not index % stride:
+                    reactor.costs.refresh_estimates()
                 reactor.forecaster.record_capacity(slot_s, now)
             if (samples := reactor.costs.encoded_samples) and _has_other_partitions(reactor.claim.job):
                 self._sent[key] = samples

@@ -27,6 +27,7 @@ from forerun.partition.introspection import (
     explain_task,
     find_live_attempt,
     is_short_of_store_space,
+    is_summary_final,
     list_awaited_blobs,
     read_task_id,
 )
@@ -51,7 +52,9 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     partitions = []
     short_counts = defaultdict[int, float](float)  # By job key. A partition passes on what it does not report.
     for key, partition in scheduler.partitions.active.items():
-        if request.job_key in (None, key.job_key):
+        if request.job_key in (None, key.job_key) and (
+            request.level_count or not is_summary_final(partition.reactor, now)
+        ):
             reasons = list(dict.fromkeys(_list_wait_reasons(tables, partition)))
             if is_short_of_store_space(partition.reactor):
                 jobs = scheduler.partitions.assignments.jobs

@@ -15,7 +15,7 @@ class ShareUpdater:
         self._position = position  # This scheduler's, which a job with one partition uses.
         self._tables = tables
         self._partitions = partitions
-        self._positions: dict[PartitionKey, float] = {}
+        self._positions: dict[PartitionKey, float] = {}  # Shared with the selector.
         self._change_count = 0  # Since the last call of update_shares.
 
     def set_position(self, position: float) -> None:
@@ -24,17 +24,13 @@ class ShareUpdater:
     def record_change(self) -> None:
         """Call after a change of the jobs or the active partitions. Each change pays for MAX_POLLED_COUNT shares."""
         self._change_count += 1
-        active, progress = self._partitions.active, self._tables.progress
+        active = self._partitions.active
         if self._change_count * MAX_POLLED_COUNT >= len(active):
             self.update_shares()
-        elif active.keys() != self._positions.keys():
-            added = [active[key].reactor.claim for key in active.keys() - self._positions.keys()]
-            positions = self._positions | {claim.key: self._get_position(claim) for claim in added}
-            removed_keys = positions.keys() - active.keys()
-            for key in removed_keys:
-                del positions[key]
-            progress.change_partitions({claim.key: claim.job for claim in added}, removed_keys)
-            self._set_positions(positions)
+            return
+        for key in sorted(active.keys() - self._positions.keys()):  # A dropped partition stays until update_shares.
+            self._positions[key] = self._get_position(claim := active[key].reactor.claim)
+            self._tables.progress.add_provisional_share(key, claim.job)
 
     def update_shares(self) -> Progress:
         partitions, self._change_count = self._partitions, 0

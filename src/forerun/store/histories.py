@@ -3,20 +3,17 @@
 import asyncio
 import logging
 import time
-from collections import defaultdict
 from collections.abc import AsyncIterator, Iterable
 from contextlib import suppress
 from itertools import islice
-from math import inf
+from math import ceil, inf
 from operator import attrgetter
 from typing import NoReturn
 
-from msgspec.structs import replace
-
 from forerun.config import ClusterConfig
 from forerun.errors import ForerunError
-from forerun.messages.status import GetForgottenWorkers, SchedulerStatus
-from forerun.monitoring.history import encode_history, observe_job
+from forerun.messages.status import GetForgottenWorkers
+from forerun.monitoring.history import StatusesByJob, encode_history, observe_job
 from forerun.monitoring.incidents import Incident
 from forerun.monitoring.observer import NodeObserver
 from forerun.monitoring.recorder import JobRecorder
@@ -33,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 MAX_WRITES_PER_INTERVAL = 8
 MAX_JOBS_PER_STEP = 200
+MAX_WAITING_JOBS_PER_INTERVAL = 200  # The jobs without a running task are observed in turn, and at each fault.
 
 
 class StatusPoller:
@@ -61,6 +59,9 @@ class HistoryService:
         self._observer = NodeObserver([member.name for member in config.get_membership().schedulers])
         self._recorders: dict[int, JobRecorder] = {}  # This and _progress are by job key.
         self._progress: dict[int, JobProgress] = {}  # Outlasts an outage, during which the records cannot be read.
+        self._due_keys: list[int] = []  # Those of _progress that this interval has read.
+        self._interval_count = 0
+        self._fault_nodes: set[tuple[str, str]] = set()  # With the kind, as of the last observation.
         config.credentials.tracker.add_listener(self)
 
     def apply_membership(self, membership: Membership) -> None:
@@ -119,36 +120,41 @@ class HistoryService:
 
     async def _read_jobs(self) -> None:
         """Follow the running jobs, and each other job until its last observation is stored."""
-        recorders, progress = {}, {}
-        running_keys = tables.list_job_keys(self._records.get_records(), tables.RUNNING_JOBS)
-        unfinished_keys = [key for key, recorder in self._recorders.items() if not recorder.is_finished]
-        async for key in _iterate_cooperatively({*running_keys, *unfinished_keys}):
-            reader = self._records.get_records()
-            if assignment := tables.get_assignment(reader, key):
+        recorders, progress, due_keys = {}, {}, []
+        running_keys = set(tables.list_job_keys(self._records.get_records(), tables.RUNNING_JOBS))
+        keys = sorted(running_keys.union(key for key, each in self._recorders.items() if not each.is_finished))
+        self._interval_count, stride = self._interval_count + 1, ceil(len(keys) / MAX_WAITING_JOBS_PER_INTERVAL) or 1
+        selected_keys = {*keys[self._interval_count % stride :: stride], *self._list_busy_keys()}
+        async for key in _iterate_cooperatively(keys):
+            known = self._recorders.get(key)
+            if known and key not in selected_keys and (known.job.state == "running") == (key in running_keys):
+                recorders[key] = known
+                if key in running_keys and key in self._progress:
+                    progress[key] = self._progress[key]
+            elif assignment := tables.get_assignment(reader := self._records.get_records(), key):
                 job = assignment.job
-                recorder = recorders[key] = self._refresh_recorder(self._recorders.get(key) or JobRecorder(job))
+                recorder = recorders[key] = self._refresh_recorder(known or JobRecorder(job))
                 if "running" in (job.state, recorder.job.state):
                     progress[key] = job, [log.summary for log in tables.list_log_states(reader, job)]
-        self._recorders, self._progress = recorders, progress
+                    due_keys.append(key)
+        self._recorders, self._progress, self._due_keys = recorders, progress, due_keys
+
+    def _list_busy_keys(self) -> list[int]:
+        schedulers = self._observer.list_schedulers(time.time())
+        return [each.job_key for scheduler in schedulers for each in scheduler.partitions if each.running_count]
 
     async def _observe_jobs(self, stores: list[StoreStatus], clock_lead_s: float, max_store_time: float) -> None:
         now, observer = round(time.time(), 1), self._observer
         if health := observer.assess_health(stores, now):
-            statuses = _split_statuses_by_job(observer.list_schedulers(now))
-            async for key in _iterate_cooperatively(self._progress):
+            statuses = StatusesByJob(observer.list_schedulers(now))
+            previous_nodes, self._fault_nodes = self._fault_nodes, {(each.kind, each.node) for each in health.faults}
+            async for key in _iterate_cooperatively(
+                self._due_keys if self._fault_nodes == previous_nodes else self._progress
+            ):
                 job, summaries = self._progress[key]
-                observation = observe_job(job, summaries, statuses[key], health, observer.observing_since)
+                observation = observe_job(job, summaries, statuses.select_job(key), health, observer.observing_since)
                 observation = observation._replace(clock_lead_s=clock_lead_s, max_store_time=max_store_time)
                 self._recorders[key].add_observation(job, observation)
-
-
-def _split_statuses_by_job(schedulers: list[SchedulerStatus]) -> defaultdict[int, list[SchedulerStatus]]:
-    """Return a status for each partition, by job key, so that observe_job does not search those of other jobs."""
-    statuses = defaultdict(list)
-    for scheduler in schedulers:
-        for partition in scheduler.partitions:
-            statuses[partition.job_key].append(replace(scheduler, partitions=[partition]))
-    return statuses
 
 
 async def _iterate_cooperatively(job_keys: Iterable[int]) -> AsyncIterator[int]:

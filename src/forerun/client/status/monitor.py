@@ -6,6 +6,7 @@ import time
 from collections import ChainMap
 from collections.abc import Coroutine, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, suppress
+from functools import partial
 from itertools import chain
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
@@ -21,12 +22,19 @@ from forerun.client.status.notices import CLIENT_NAME, describe_incidents
 from forerun.client.status.report import Report, build_report
 from forerun.client.status.steps import read_step_summaries
 from forerun.cluster.renewal import follow_renewals
-from forerun.concurrency import discard_tasks, run_until_first
+from forerun.concurrency import discard_tasks, run_for_each, run_until_first
 from forerun.config import ClusterConfig
 from forerun.errors import ClusterUnavailableError, InvalidInputError
 from forerun.messages.certificates import GetCertificateExpiries
 from forerun.messages.status import GetForgottenWorkers, GetStatus, SchedulerStatus
-from forerun.monitoring.history import JobHistory, build_point, decode_history, extend_history, observe_job
+from forerun.monitoring.history import (
+    JobHistory,
+    StatusesByJob,
+    build_point,
+    decode_history,
+    extend_history,
+    observe_job,
+)
 from forerun.monitoring.incidents import Incident, assess_health, has_majority
 from forerun.net.expiry import get_expiry_time
 from forerun.net.handshake import LINK_TIMEOUT_S
@@ -49,6 +57,7 @@ DEFAULT_ENDED_JOB_LIMIT = 50
 MAX_OLDER_FAILED_JOBS = 50  # Those beyond the limit are read for their notices.
 MAX_HISTORY_AGE_S = 60.0  # An older history of a running job ends at an outage that the stores have yet to record.
 MAX_CACHED_REPORTS = 1000
+MAX_CONCURRENT_REPORTS = 64  # Thousands of requests at once would keep a store from answering its probes.
 
 
 class NodeStatuses(NamedTuple):
@@ -166,16 +175,26 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
         incidents: list[Incident] = []
         actions: list[Action] = []
 
-        async def read_report(job: JobRecord, generation: int) -> Report | None:
+        reports_by_key: dict[int, Report | None] = {}
+
+        async def split_statuses() -> StatusesByJob:
+            return StatusesByJob((await asyncio.shield(querying)).schedulers)
+
+        splitting = asyncio.create_task(split_statuses())
+
+        async def read_report(generation: int, job: JobRecord) -> None:
             if job.state != "running":
-                return await self.read_ended_report(job, generation)
+                reports_by_key[job.key] = await self.read_ended_report(job, generation)
+                return
             with suppress(InvalidInputError):  # The job was deleted after it was listed.
-                job, summaries = await self.sink.get_job(job.id)
-                nodes = await asyncio.shield(querying)
-                history = await self._read_history(job, summaries, nodes)
-                incidents.extend(history.incidents)
-                return _build_progress_report(job, summaries, nodes)
-            return None
+                current, summaries = await self.sink.get_job(job.id)
+                statuses = await asyncio.shield(splitting)
+                nodes = NodeStatuses(querying.result().stores, statuses.select_job(current.key))
+                incidents.extend((await self._read_history(current, summaries, nodes)).incidents)
+                reports_by_key[job.key] = _build_progress_report(current, summaries, nodes)
+
+        def list_reports(jobs: list[JobRecord]) -> list[Report]:
+            return list(filter(None, (reports_by_key.get(job.key) for job in jobs)))
 
         async def read_reports() -> tuple[list[Report], list[Report]]:
             generation, jobs = await self.sink.read_generation(), await self.sink.list_jobs_by_submission()
@@ -183,8 +202,8 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             listed = select_jobs(jobs, ended_job_limit)
             keys = {job.key for job in listed}
             failed = [job for job in jobs if job.state == "failed" and job.key not in keys][-MAX_OLDER_FAILED_JOBS:]
-            reports = await asyncio.gather(*(read_report(job, generation) for job in [*listed, *failed]))
-            return list(filter(None, reports[: len(listed)])), list(filter(None, reports[len(listed) :]))
+            await run_for_each(partial(read_report, generation), [*listed, *failed], MAX_CONCURRENT_REPORTS)
+            return list_reports(listed), list_reports(failed)
 
         try:
             reports, older_failed = None, list[Report]()
@@ -196,7 +215,7 @@ class ClusterMonitor(AbstractAsyncContextManager["ClusterMonitor"]):
             )
             return replace(status, actions=actions)
         finally:
-            discard_tasks([querying, expiry_query, forgotten_query])
+            discard_tasks([querying, splitting, expiry_query, forgotten_query])
 
     # Jobs
 
