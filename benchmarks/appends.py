@@ -39,13 +39,17 @@ def sort_topologically(tasks: Iterable[Line]) -> Iterator[Line]:
                 yield task
 
 
+def choose_append_starts(tasks: list[Line], append_count: int) -> list[int]:
+    """Return the index of the first task of each append but the first."""
+    cuts = [index for index, pair in enumerate(pairwise(tasks), 1) if pair[0].get("group") != pair[1].get("group")]
+    return [min(cuts, key=lambda cut: abs(cut - len(tasks) * each / append_count)) for each in range(1, append_count)]
+
+
 def split_job_file(job_file: Path, append_count: int, directory: Path) -> list[Path]:
     """Write the header's file and append_count files of similar size, which are cut where the group changes."""
     header, *lines = map(json.loads, job_file.read_text().splitlines())
     tasks = list(sort_topologically(lines))
-    cuts = [index for index, pair in enumerate(pairwise(tasks), 1) if pair[0].get("group") != pair[1].get("group")]
-    starts = [min(cuts, key=lambda cut: abs(cut - len(tasks) * each / append_count)) for each in range(1, append_count)]
-    parts = [tasks[start:stop] for start, stop in pairwise([0, *starts, len(tasks)])]
+    parts = [tasks[start:stop] for start, stop in pairwise([0, *choose_append_starts(tasks, append_count), len(tasks)])]
     last_readers = {each: index for index, part in enumerate(parts) for task in part for each in task.get("inputs", ())}
     last_parts = {task.get("group"): index for index, part in enumerate(parts) for task in part}
     contents = [[header]]

@@ -11,7 +11,7 @@ import logging
 import random
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from functools import partial, partialmethod
 from pathlib import Path
 from statistics import mean
 from tempfile import TemporaryDirectory
@@ -19,6 +19,7 @@ from unittest.mock import patch
 
 import numpy as np
 
+from benchmarks.appends import choose_append_starts, sort_topologically
 from experiments.slot_trace.orders import rename_groups
 from experiments.slots.simulate import sort_tasks
 from experiments.slots.unchecked import disable_checks
@@ -40,7 +41,9 @@ def build_tasks(arguments, seed, directory):
     options = {"compression": arguments.compression} if arguments.compression else {}
     factory = TaskFactory(random.Random(seed), 0.01, "sleep_ms")
     tasks = WORKLOADS[arguments.name][0](factory, arguments.samples, **options)
-    tasks, lines = sort_tasks(list(tasks)), []
+    tasks, lines = list(tasks), []
+    indices = {task["id"]: index for index, task in enumerate(sort_topologically(tasks))}
+    tasks = sorted(sort_tasks(tasks), key=lambda task: indices[task["id"]] if arguments.appends else 0)
     if arguments.sort_by:  # Without joins, this order is topological too.
         assert arguments.independent, "--sort-by requires --independent"
         rename_groups(tasks, arguments.sort_by)
@@ -82,16 +85,20 @@ def run_night(arguments, seed):
         patch.object(Executor, "hold_inputs", delay_inputs),
         patch.object(WorkerProcess, "take_transferred_bytes", lambda worker, _: transferred.pop(worker.executor, 0)),
         patch("tests.simulation.executor.COLLECTION_DURATION_S", arguments.finishing_ms / 1000),
-        patch.object(Executor, "drop_holds", drop_holds),
+        patch.object(Executor, "drop_holds", partialmethod(drop_holds, max(arguments.appends, MAX_PARTITION_COUNT))),
         patch.object(Executor, "release_inputs", lambda *_: None),
         patch("tests.simulation.jobs.compile_tasks", partial(compile_with_order, arguments.order)),
     ):
         cluster = start_cluster(workers, scheduler_count=arguments.schedulers, step_delay_s=0.002)
         tasks = build_tasks(arguments, seed, Path(directory))
         partition_count = choose_partition_count(len(tasks), arguments.schedulers, arguments.order == "groups")
-        job = cluster.submit_job(
-            tasks, partition_count=partition_count, audit_failure_rate=arguments.failure_rate, injection_seed=seed
-        )
+        options = {"partition_count": partition_count}
+        if arguments.appends:
+            options = {"append_starts": [0, *choose_append_starts(tasks, arguments.appends)]}
+        job = cluster.submit_job(tasks, audit_failure_rate=arguments.failure_rate, injection_seed=seed, **options)
+        for index in range(arguments.appends):
+            cluster.loop.call_later(index * arguments.append_interval_s, cluster.sink.append_tasks, job)
+        cluster.loop.call_later(arguments.appends * arguments.append_interval_s, cluster.sink.close_job, job)
         busy_counts, release_times, peak_bytes = [], {}, 0
         log_lengths = Counter()
         while job.is_running and len(busy_counts) * INTERVAL_S < arguments.until_s:
@@ -125,11 +132,11 @@ def compile_with_order(order, lines, header, **options):
     return compile_tasks(lines, header=header | ({"order": order} if order else {}), **options)
 
 
-def drop_holds(executor, keys):
+def drop_holds(executor, partition_count, keys):
     """The simulator's own version takes time in proportion to all holds."""
     for job_key, partition, task, digest in keys:
         blobs = executor.holds.pop((job_key, partition, task, digest), set())
-        if not any((job_key, other, task, digest) in executor.holds for other in range(MAX_PARTITION_COUNT)):
+        if not any((job_key, other, task, digest) in executor.holds for other in range(partition_count)):
             executor.blobs -= blobs
 
 
@@ -140,6 +147,8 @@ def main():
         parser.add_argument(f"--{name}", type=int, default=default)
     for name, default in {"extra-ms": 10, "staging-ms": 20, "finishing-ms": 20, "failure-rate": 0.005}.items():
         parser.add_argument(f"--{name}", type=float, default=default)
+    parser.add_argument("--appends", type=int, default=0, help="send the tasks to an open job in this many appends")
+    parser.add_argument("--append-interval-s", type=float, default=0.1)
     parser.add_argument("--compression", type=float, help="of panel")
     parser.add_argument("--source-mb-s", type=float, default=0, help="shared by all reads; by default there are none")
     parser.add_argument("--correct-genome", action="store_true", help="no doomed attempt then supplies step costs")

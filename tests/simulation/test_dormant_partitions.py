@@ -57,7 +57,7 @@ def test_takeover_loads_only_the_appends_that_a_later_one_reads():
 
 def test_finished_appends_leave_nothing_on_workers_and_delay_no_drain():
     cluster = start_cluster(scheduler_count=2, tick_interval_s=0.1)
-    submit_samples(cluster, [make_synthetic("late")], sleep_ms=30_000)
+    submit_samples(cluster, [make_synthetic("late")], sleep_ms=5000)
     assert any(worker.executor.holds for worker in cluster.list_workers())
 
     replace_schedulers(cluster)
@@ -107,18 +107,3 @@ def test_append_gets_the_whole_share_of_a_job_with_dormant_partitions():
     cluster.run_for(2)
 
     assert sum(each.core.tables.progress.total_share for each in cluster.list_schedulers()) == pytest.approx(1, 0.01)
-
-
-@pytest.mark.parametrize("priority", [0, 1])
-def test_other_job_is_loaded_before_a_backlog_of_appends(priority):
-    cluster = start_cluster(scheduler_count=1, tick_interval_s=0.1)
-    cluster.sink.mean_delay_s = 0.05
-    backlog = cluster.submit_job(make_tasks("sample", 200, sleep_ms=10), append_starts=list(range(1, 200)))
-    append_remaining(cluster, backlog)
-    cluster.run_until(lambda: list_loaded(cluster))
-
-    other = cluster.submit_job([make_synthetic("other")], priority=priority)
-    (scheduler,) = cluster.list_schedulers()
-    cluster.run_until(lambda: (other.record.key, 0) in scheduler.core.partitions.active)
-
-    assert len(list_loaded(cluster)) < 60

@@ -51,16 +51,16 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
         long_running[execution.attempt.partition_key].add(execution.attempt)
     partitions = []
     short_counts = defaultdict[int, float](float)  # By job key. A partition passes on what it does not report.
-    for key, partition in scheduler.partitions.active.items():
-        if request.job_key in (None, key.job_key) and (
-            request.level_count or not is_summary_final(partition.reactor, now)
-        ):
+    selected = [each for key, each in scheduler.partitions.active.items() if request.job_key in (None, key.job_key)]
+    for partition in sorted(selected, key=lambda each: each.reactor.running_count):
+        key = partition.reactor.key
+        short_counts[key.job_key] += partition.reactor.short_executions.estimate_count(now) / EXECUTIONS_PER_TASK
+        if request.level_count or not is_summary_final(partition.reactor, now):
             reasons = list(dict.fromkeys(_list_wait_reasons(tables, partition)))
             if is_short_of_store_space(partition.reactor):
                 jobs = scheduler.partitions.assignments.jobs
                 if other_ids := [repr(each.job.id) for each in jobs if each.job.key != key.job_key]:
                     reasons.append(f"The stores' space is shared with these running jobs: {join_names(other_ids)}.")
-            short_counts[key.job_key] += partition.reactor.short_executions.estimate_count(now) / EXECUTIONS_PER_TASK
             short_count = max(round(short_counts[key.job_key]), 0)
             status = build_partition_status(
                 partition.reactor, long_running[key], short_count, reasons, request.level_count, now
