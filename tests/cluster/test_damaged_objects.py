@@ -1,6 +1,7 @@
 """An object of the cluster's bucket is shared, or counts as restored, only once it has been hashed."""
 
 from concurrent.futures import ThreadPoolExecutor
+from copy import copy
 from hashlib import sha256
 
 import pytest
@@ -55,6 +56,7 @@ def test_restore_repairs_objects_in_place_and_reuse_needs_intact_ones(cluster, v
         def hash_object(reader, name):
             if any(each.method == "PUT" and each.key == unreadable_key for each in s3_proxy.requests):
                 fault.remove()  # As on a server that has lost a disk.
+            reader = copy(reader)  # Objects are hashed concurrently.
             reader._outage_timeout_s = 0 if name in unreadable_key and not fault.removed.is_set() else TIMEOUT_S
             return original_hash_object(reader, name)
 
