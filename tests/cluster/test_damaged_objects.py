@@ -161,7 +161,6 @@ def test_append_replaces_a_damaged_object_of_its_own_job(cluster, view, tmp_path
         ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each append writes the names of all earlier objects")
 def test_list_of_objects_that_an_append_writes_does_not_grow(cluster, tmp_path):
     with Client(cluster.directory) as client:
         client.submit(write_job_file(tmp_path / "first.jsonl", []), job_id="job", open=True)

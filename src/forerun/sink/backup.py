@@ -27,6 +27,7 @@ from forerun.sink.backup_job import (
     read_saved_job,
 )
 from forerun.sink.formats import SEGMENT_FORMAT
+from forerun.sink.list_parts import list_append_parts, list_object_parts
 from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.protocol import SEGMENT_LENGTH, JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
@@ -228,6 +229,7 @@ class _JobWriter:
         if objects := image.assignment.job.objects:  # Only a restore into the same job needs this list.
             with suppress(BlobUnavailableError):
                 await self._copy_blobs({objects.list_digest})
+                await self._copy_blobs(set(await list_object_parts(image.assignment.job, self._blobs.read_blobs)))
         return SavedJob(image, [await self._write_segments(log) for log in logs])
 
     async def _copy_logs(self, job: JobRecord, image: JobImage) -> Logs:
@@ -237,6 +239,7 @@ class _JobWriter:
         logs = [longer_logs[partition][:length] for partition, length in enumerate(image.log_lengths)]
         await self._copy_blobs(list_published_list_digests(logs))  # Each backup reads them, so they share packs.
         await self._copy_blobs(list_direct_digests(job, logs))
+        await self._copy_blobs(set(await list_append_parts(job, self._blobs.read_blobs)))
         await self._copy_blobs(set(await list_manifest_digests(job, self._blobs.read_blobs)))
         return logs
 

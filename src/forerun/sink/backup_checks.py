@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Set
+from contextlib import suppress
 
 from msgspec import Struct
 
@@ -17,6 +18,7 @@ from forerun.sink.backup_archive import (
     remove_checksum,
 )
 from forerun.sink.backup_job import JobArchive, read_saved_job
+from forerun.sink.list_parts import list_object_parts
 
 MIN_REREAD_BYTES = 8 << 30  # For each backup. One that adds more rereads as much as it adds.
 CONCURRENT_READS = 16
@@ -90,7 +92,10 @@ class BlobChecker:
         saved = await read_saved_job(self._archive, saved_digest)
         blobs = await JobArchive.open(self._archive, saved.job)
         digests = (await blobs.list_job_blobs(saved.job, await blobs.load_logs(saved))).list_digests()
-        digests.update([saved.job.objects.list_digest] if saved.job.objects else ())
+        if saved.job.objects:
+            digests.add(saved.job.objects.list_digest)
+            with suppress(DamagedBackupError):  # The pass finds that damage.
+                digests.update(await list_object_parts(saved.job, blobs.read_blobs))
         groups = blobs.packs.group_digests(digests)
         groups |= {digest: {digest} for digest in digests.difference(*groups.values())}
         listing_bytes = self._archive.hashed_bytes - start_bytes

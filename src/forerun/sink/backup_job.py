@@ -14,6 +14,7 @@ from forerun.formats import StoredFormat
 from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, identify_job
 from forerun.sink.backup_packs import BlobConsumer, JobPacks
 from forerun.sink.formats import SEGMENT_FORMAT, decode_kept_manifest, decode_published_list
+from forerun.sink.list_parts import list_append_parts
 from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.protocol import JobImage, LogEntry, Segment
 from forerun.sink.records import JobRecord
@@ -125,9 +126,10 @@ class JobArchive:
         return [[entry for segment in log for entry in parts[segment.digest]] for log in saved.segments]
 
     async def list_job_blobs(self, job: JobRecord, logs: Logs) -> JobBlobs:
-        """The blobs of list_direct_digests and the manifests must be present."""
+        """The blobs of list_direct_digests, the parts of the append list and the manifests must be present."""
         digests = await list_manifest_digests(job, self.read_blobs)
         metadata, files, retained = list_direct_digests(job, logs).union(digests), list[bytes](), RetainedBlobs()
+        metadata.update(await list_append_parts(job, self.read_blobs))
         for manifest in (decode_kept_manifest(data, job) for data in await self.read_blobs(digests)):
             metadata.update(replace(manifest, file_digests=[]).list_blob_digests())
             files += manifest.file_digests

@@ -27,7 +27,6 @@ from forerun.sink.command_logs import has_inline_logs, split_logs
 from forerun.sink.formats import BATCH_FORMAT, PUBLISHED_LIST_FORMAT, SEGMENT_FORMAT, PublishedList
 from forerun.sink.heartbeats import AgedHeartbeats, merge_heartbeats
 from forerun.sink.job_ids import check_job_id
-from forerun.sink.objects.protocol import OBJECT_LIST_FORMAT
 from forerun.sink.objects.submission import ObjectUpload
 from forerun.sink.pin_pages import read_pin_sets, stage_pin_sets
 from forerun.sink.pool import OUTAGE_TIMEOUT_S, StoreLink, StorePool, retry_write
@@ -122,8 +121,8 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         blobs: dict[bytes, bytes | Path] = {**compiled.files, **compiled.blobs, extended.appends_digest: append_list}
         reused_digests = [digest for digest in compiled.manifest.file_digests if digest not in blobs]
         if upload and (names := await upload.stage_objects(blobs, reused_digests, job.key)):
-            earlier = OBJECT_LIST_FORMAT.decode(await self.read_blob(job.objects.list_digest)) if job.objects else []
-            objects, object_list = upload.encode_names(names, earlier)
+            previous = (job.objects.list_digest, await self.read_blob(job.objects.list_digest)) if job.objects else None
+            objects, object_list = upload.encode_names(names, previous)
             extended = replace(extended, objects=objects)
             blobs = {digest: each for digest, each in blobs.items() if digest not in names} | object_list
             reused_digests = [digest for digest in reused_digests if digest not in names]
@@ -555,13 +554,15 @@ def _list_metadata_digests(
     def read_blob(digest: bytes) -> bytes:
         return content if isinstance(content := blobs[digest], bytes) else content.read_bytes()
 
-    appends = APPEND_LIST_FORMAT.decode(read_blob(job.appends_digest)).manifest_digests if job.appends_digest else []
+    parts = APPEND_LIST_FORMAT.decode(read_blob(job.appends_digest)).part_digests if job.appends_digest else []
+    parts = [*parts, *filter(None, [job.appends_digest])]
+    appends = [digest for part in parts for digest in APPEND_LIST_FORMAT.decode(read_blob(part)).manifest_digests]
     manifests = {digest: MANIFEST_FORMAT.decode(read_blob(digest)) for digest in (job.manifest_digest, *appends)}
     digests = {segment.digest for log in segments for segment in log}
     entries = [entry for digest in digests for entry in SEGMENT_FORMAT.decode(read_blob(digest))]
     digests.update(digest for entry in entries for digest in astuple(entry) if digest)
     listed = (replace(manifest, file_digests=[]).list_blob_digests() for manifest in manifests.values())
-    return digests.union(manifests, [job.appends_digest], *listed)
+    return digests.union(manifests, parts, *listed)
 
 
 def _extract_failures(batch: CommitBatch) -> CommitBatch:

@@ -4,16 +4,20 @@ from collections import ChainMap
 
 from msgspec.structs import replace
 
-from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT, AppendList, JobManifest
+from forerun.job.format.manifest import MANIFEST_FORMAT, AppendList, JobManifest
 from forerun.job.format.spec import decode_settings, encode_settings
+from forerun.sink.list_parts import read_append_parts
 from forerun.sink.records import JobRecord
 from forerun.sink.retained import BlobLoader
 
 
 async def read_append_list(job: JobRecord, read_blobs: BlobLoader) -> AppendList:
-    if not job.appends_digest:
-        return AppendList([], [], [])
-    return APPEND_LIST_FORMAT.decode((await read_blobs([job.appends_digest]))[0])
+    parts = await read_append_parts(job, read_blobs)
+    return AppendList(
+        [digest for part in parts for digest in part.manifest_digests],
+        [index for part in parts for index in part.first_partitions],
+        [start for part in parts for start in part.partition_starts],
+    )
 
 
 async def list_manifest_digests(job: JobRecord, read_blobs: BlobLoader) -> list[bytes]:
@@ -26,11 +30,6 @@ async def read_manifests(job: JobRecord, read_blobs: BlobLoader) -> list[JobMani
 
 def list_partition_starts(manifests: list[JobManifest]) -> list[int]:
     return [0, *(end for manifest in manifests for end in manifest.partition_starts[1:])]
-
-
-def build_append_list(digests: list[bytes], manifests: list[JobManifest]) -> AppendList:
-    """Both arguments begin with the first submission."""
-    return AppendList(digests[1:], [each.first_partition for each in manifests[1:]], list_partition_starts(manifests))
 
 
 def merge_manifests(manifests: list[JobManifest]) -> JobManifest:

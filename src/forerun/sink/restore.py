@@ -15,7 +15,6 @@ from msgspec.structs import replace
 
 from forerun.concurrency import split_batches
 from forerun.errors import AccessDeniedError, BlobUnavailableError, InvalidInputError
-from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT
 from forerun.sink.backup import copy_job
 from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, identify_job
 from forerun.sink.backup_directory import BackupDirectory
@@ -23,7 +22,8 @@ from forerun.sink.backup_job import JobArchive, JobBlobs, Logs, SavedJob, read_s
 from forerun.sink.blob_protocol import StoreFullError
 from forerun.sink.client import SinkClient
 from forerun.sink.formats import BATCH_FORMAT, SEGMENT_FORMAT
-from forerun.sink.manifests import build_append_list, list_manifest_digests
+from forerun.sink.list_parts import list_object_parts, read_append_parts, rebuild_earlier_head
+from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.objects.names import parse_digests, parse_name
 from forerun.sink.protocol import JobVersion, LogEntry, Segment
 from forerun.sink.records import JobRecord
@@ -141,9 +141,9 @@ async def _restore_job(sink: SinkClient, archive: JobArchive, saved: SavedJob) -
             if not (_is_extension(existing_version, saved_version) or _is_extension(saved_version, existing_version)):
                 existing_version = await _remove_idle_tails(existing_version, logs, sink.read_blobs)
                 saved_version = await _remove_idle_tails(saved_version, existing_logs, archive.read_blobs)
-            if existing.objects and await archive.select_present([existing.objects.list_digest]):
-                is_written |= await restorer.restore_lost_blobs(existing, [existing.objects.list_digest])
-            elif await _has_lost_object_list(sink, existing):
+            has_written_list, has_lost_list = await _restore_object_list(restorer, existing)
+            is_written |= has_written_list
+            if has_lost_list:
                 if not _is_extension(saved_version, existing_version):
                     raise InvalidInputError(
                         "the stores have lost the list of its objects, which it has changed since this backup; "
@@ -186,14 +186,33 @@ async def _list_existing_manifests(
     digests = saved.manifest_digests[: job.append_count + 1]
     if job.appends_digest in (saved.job.appends_digest, b""):
         return digests
-    manifests = list(map(MANIFEST_FORMAT.decode, await archive.read_blobs(digests)))
-    if sha256(APPEND_LIST_FORMAT.encode(build_append_list(digests, manifests))).digest() == job.appends_digest:
+    head = rebuild_earlier_head(await read_append_parts(saved.job, archive.read_blobs), job)
+    if sha256(head).digest() == job.appends_digest:
         return digests
-    return await list_manifest_digests(job, sink.read_blobs)
+
+    async def read_blobs(digests: list[bytes]) -> list[bytes]:
+        present = await archive.select_present(digests)
+        return [(await (archive if each in present else sink).read_blobs([each]))[0] for each in digests]
+
+    return await list_manifest_digests(job, read_blobs)
 
 
-async def _has_lost_object_list(sink: SinkClient, job: JobRecord) -> bool:
-    return bool(job.objects and (await sink.blobs.find_incomplete_blobs(job, {job.objects.list_digest: None}))[1])
+async def _restore_object_list(restorer: "_JobRestorer", job: JobRecord) -> tuple[bool, bool]:
+    """Supply what the backup has of job's list. Return whether that needed a write, and whether a part stays lost."""
+    if not job.objects:
+        return False, False
+
+    async def restore_blobs(digests: list[bytes]) -> tuple[bool, bool]:
+        present = await restorer.archive.select_present(digests)
+        is_written = bool(present) and await restorer.restore_lost_blobs(job, present)
+        others = dict.fromkeys(set(digests) - present)
+        return is_written, bool(others and (await restorer.sink.blobs.find_incomplete_blobs(job, others))[1])
+
+    is_head_written, is_lost = await restore_blobs([job.objects.list_digest])
+    if is_lost:
+        return False, True
+    is_written, is_lost = await restore_blobs(await list_object_parts(job, restorer.sink.read_blobs))
+    return is_written or is_head_written, is_lost
 
 
 async def _select_blobs(archive: JobArchive, blobs: JobBlobs) -> tuple[set[bytes], set[bytes], set[bytes]]:

@@ -15,11 +15,11 @@ from forerun.concurrency import cancel_tasks
 from forerun.errors import InvalidInputError
 from forerun.job.compile.appends import JobTail
 from forerun.job.compile.compiler import CompiledJob
-from forerun.job.format.manifest import APPEND_LIST_FORMAT, MANIFEST_FORMAT
+from forerun.job.format.manifest import MANIFEST_FORMAT, AppendList
 from forerun.sink.backup_archive import identify_job
 from forerun.sink.client import SinkClient, check_refusal_count
 from forerun.sink.job_ids import check_job_id
-from forerun.sink.manifests import build_append_list, list_manifest_digests
+from forerun.sink.list_parts import extend_append_list, read_append_parts
 from forerun.sink.objects.submission import ObjectUpload
 from forerun.sink.records import JobRecord
 
@@ -37,6 +37,7 @@ class Appender:
         self._loop = loop
         self._sink = sink
         self._manifest_digests: list[bytes] = []
+        self._head = AppendList([], [], [])
 
     def read_job(self) -> JobRecord:
         """Return the job's record, and bring tail up to it."""
@@ -44,7 +45,8 @@ class Appender:
         check_job_id(self.job_id)
         if (job := self._call_sink(sink.find_job, self.job_id)) is None:
             raise InvalidInputError(f"no job has the id {self.job_id!r}")
-        digests = self._call_sink(list_manifest_digests, job, sink.read_blobs)
+        parts = self._call_sink(read_append_parts, job, sink.read_blobs)
+        digests = [job.manifest_digest, *(digest for part in parts for digest in part.manifest_digests)]
         if digests[: len(known)] != known:  # The job was replaced, or the stores have continued from old disks.
             self.tail, known = JobTail(self.tail.read_blobs), []
             self._manifest_digests = known
@@ -53,6 +55,7 @@ class Appender:
             raise InvalidInputError(f"cannot append to job {job.id!r}: it was not submitted with --open")
         self.tail.add_manifests(manifests)
         self._manifest_digests = digests
+        self._head = parts[-1] if parts else AppendList([], [], self.tail.manifests[0].partition_starts)
         return job
 
     def link_tasks(self, job: JobRecord, compiled: CompiledJob) -> CompiledJob:
@@ -110,13 +113,12 @@ class Appender:
     ) -> bool:
         input_time = max(min(time.time(), store_time), self.tail.manifests[-1].input_time, job.input_time)
         compiled = compiled.replace_manifest(input_time=input_time)
-        manifest, manifests = compiled.manifest, [*self.tail.manifests, compiled.manifest]
-        appends = build_append_list([*self._manifest_digests, compiled.manifest_digest], manifests)
-        blob = APPEND_LIST_FORMAT.encode(appends)
+        manifest = compiled.manifest
+        blob = extend_append_list(job, self._head, compiled.manifest_digest, manifest)
         extended = replace(
             job,
             appends_digest=sha256(blob).digest(),
-            append_count=len(appends.manifest_digests),
+            append_count=job.append_count + 1,
             task_count=manifest.task_count,
             partition_count=manifest.partitions.stop,
             group_count=manifest.group_count,

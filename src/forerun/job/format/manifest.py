@@ -56,14 +56,15 @@ class JobManifest(Struct, frozen=True):
         return list(dict.fromkeys(filter(None, digests)))
 
 
-class AppendList(Struct, frozen=True):
-    """The appends of a job. Each one writes a new list."""
+class AppendList(Struct, frozen=True, omit_defaults=True):
+    """Consecutive appends of a job. The first three fields continue those of the parts."""
 
     manifest_digests: list[bytes]
     first_partitions: list[int]  # Of each manifest.
     partition_starts: list[int]  # As in JobManifest, of the whole job.
+    part_digests: list[bytes] = []  # See sink/list_parts.py. Since version 2.
 
 
 MANIFEST_FORMAT = StoredFormat("job-manifest", 4, JobManifest, oldest_version=1)
-APPEND_LIST_FORMAT = StoredFormat("append-list", 1, AppendList)
+APPEND_LIST_FORMAT = StoredFormat("append-list", 2, AppendList, oldest_version=1)
 SOURCE_URLS_FORMAT = StoredFormat("source-urls", 1, list[str])

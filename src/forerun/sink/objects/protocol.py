@@ -6,12 +6,10 @@ from msgspec import Meta, Struct
 
 from forerun.blobs.protocol import Digest
 from forerun.errors import ClusterUnavailableError
-from forerun.formats import StoredFormat
 from forerun.s3.locations import PresignedRequest
 from forerun.sink.blob_protocol import DigestBatch
 from forerun.sink.objects.names import ObjectOrigin
 
-OBJECT_LIST_FORMAT = StoredFormat("object-list", 1, list[str])
 READ_RENEWAL_INTERVAL_S = 2.0
 
 Address = Annotated[str, Meta(max_length=300)]  # Where the sender serves blobs.

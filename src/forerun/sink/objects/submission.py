@@ -15,10 +15,10 @@ from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.s3.errors import S3Error, TransientS3Error
 from forerun.s3.locations import PresignedRequest
 from forerun.s3.transfer import read_file_range
+from forerun.sink.list_parts import encode_object_list
 from forerun.sink.objects.chunks import wait_before_retry, write_chunks
 from forerun.sink.objects.names import MIN_OBJECT_BYTES, create_upload_owner, parse_name
 from forerun.sink.objects.protocol import (
-    OBJECT_LIST_FORMAT,
     BucketUnavailableError,
     ConfirmUpload,
     HoldObjectUpload,
@@ -56,12 +56,12 @@ class ObjectUpload:
         return bool(self._uploaded_names)
 
     def encode_names(
-        self, names: Mapping[bytes, str], earlier_names: Collection[str] = ()
+        self, names: Mapping[bytes, str], previous: tuple[bytes, bytes] | None = None
     ) -> tuple[SubmittedObjects, dict[bytes, bytes]]:
-        """Return the value for JobRecord.objects, and the blob that it refers to. An append keeps earlier_names."""
+        """Return the value for JobRecord.objects, and the blob that it refers to. See encode_object_list."""
         if any(parse_name(name).digest != digest for digest, name in names.items()):
             raise InvalidInputError("the name of an object was damaged in this process")
-        digest = sha256(data := OBJECT_LIST_FORMAT.encode(sorted({*names.values(), *earlier_names}))).digest()
+        digest = sha256(data := encode_object_list(names.values(), previous)).digest()
         return SubmittedObjects(self.owner, digest), {digest: data}
 
     async def confirm_job(self, job: JobRecord) -> None:

@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 from forerun.concurrency import split_batches
 from forerun.sink.blob_protocol import get_owning_bucket, get_result_bucket, get_retained_bucket, get_submission_bucket
 from forerun.sink.formats import PublishedList, decode_kept_manifest, decode_published_list
+from forerun.sink.list_parts import list_append_parts, list_object_parts
 from forerun.sink.manifests import list_manifest_digests
 from forerun.sink.objects.names import parse_digests
 from forerun.sink.protocol import LogEntry
@@ -61,10 +62,16 @@ class ReferenceCursor:
 
     async def _visit_submissions(self, job: JobRecord, visit: Visitor) -> None:
         bucket = get_submission_bucket(job.id, job.bucket_key)
-        is_list_lost = job.appends_digest and await visit(bucket, [job.appends_digest])
+        is_list_lost = job.appends_digest and (
+            await visit(bucket, [job.appends_digest])
+            or await visit(bucket, await list_append_parts(job, self._read_blobs))
+        )
         digests = [job.manifest_digest] if is_list_lost else await list_manifest_digests(job, self._read_blobs)
         lost = await visit(bucket, new_digests := digests[self._manifest_count :])
-        if job.objects and await visit(bucket, [job.objects.list_digest]):
+        if job.objects and (
+            await visit(bucket, [job.objects.list_digest])
+            or await visit(bucket, await list_object_parts(job, self._read_blobs))
+        ):
             return
         object_digests = await self._read_submitted_digests(job)
         for batch in split_batches((digest for digest in new_digests if digest not in lost), LISTS_PER_READ):

@@ -5,8 +5,8 @@ from collections import defaultdict
 
 from forerun.errors import BlobUnavailableError
 from forerun.sink.formats import PublishedList
+from forerun.sink.list_parts import decode_object_list
 from forerun.sink.objects.names import parse_name
-from forerun.sink.objects.protocol import OBJECT_LIST_FORMAT
 from forerun.sink.records import JobRecord, SubmittedObjects
 from forerun.sink.retained import BlobLoader, LogLoader, RetainedBlobFollower
 from forerun.store.catalog import MAX_PAGE_ENTRIES
@@ -17,7 +17,11 @@ _RESTORED_CUTS = -1, b""  # No entry frees them.
 async def read_submitted_names(job: JobRecord, read_blobs: BlobLoader) -> list[str]:
     if job.objects is None or job.has_expired_files:
         return []
-    names = await asyncio.to_thread(OBJECT_LIST_FORMAT.decode, (await read_blobs([job.objects.list_digest]))[0])
+    head = await asyncio.to_thread(decode_object_list, (await read_blobs([job.objects.list_digest]))[0])
+    names = head.names
+    if head.part_digests:
+        parts = map(decode_object_list, await read_blobs(head.part_digests))
+        names = await asyncio.to_thread(lambda: sorted({name for part in (*parts, head) for name in part.names}))
     return [name for name in names if "/cut-" not in name] if job.state == "succeeded" else names
 
 
