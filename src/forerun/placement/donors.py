@@ -38,6 +38,7 @@ class Election:
     ) -> None:
         self.reports: dict[str, dict[str, TreeReport]] = {}  # By worker and name.
         self.earlier_pins: dict[str, bytes] = {}
+        self.refused_names: set[str] = set()  # By any worker at any time, so find_refusal is empty for all others.
         self._job_key = job_key
         self._send_message = send_message
         self._past_choices = past_choices
@@ -63,6 +64,7 @@ class Election:
     def record_reports(self, worker: str, reports: dict[str, TreeReport]) -> None:
         if worker in self._awaited_workers and worker not in self._outdated_workers:
             self.reports[worker] = self.reports.get(worker, {}) | reports
+            self.refused_names.update(name for name, report in reports.items() if report.is_refused)
         self._awaited_workers.discard(worker)
         self._outdated_workers.discard(worker)
 

@@ -155,9 +155,12 @@ class WorkerSelector:
     def refresh_pools(self) -> None:
         """Call before selecting, whenever membership may have changed."""
         if self._version != self._registry.version:
-            self._version, eligible = self._registry.version, self._registry.list_eligible()
+            registry = self._registry
+            self._version, eligible = registry.version, registry.list_eligible()
             self.slot_count = sum([worker.size.slots for worker in eligible])
-            self._waiting.set_workers(eligible, self._registry.list_resource_names(), self._registry.list_prospective)
+            self._waiting.set_workers(
+                eligible, registry.list_resource_names(), registry.tools.classify_mounts(), registry.list_prospective
+            )
             self._pools, self._orders = {}, {}
 
     def get_pools(self, key: PartitionKey, size: Size | None) -> list[Pool]:

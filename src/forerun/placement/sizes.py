@@ -24,10 +24,10 @@ class SizeClasses(NamedTuple):
             sorted({size.slots for size in sizes}), sorted({size.memory_mb for size in sizes}), resource_names | {GPU}
         )
 
-    def find_class(self, requirements: Requirements, memory_mb: int) -> Size:
+    def find_class(self, requirements: Requirements, memory_mb: int, mounts: tuple[str, ...]) -> Size:
         slots = _round_to_class(requirements.cpus, self.slot_counts)
         memory_mb, resources = _round_to_class(memory_mb, self.memory_sizes_mb), self.select_resources(requirements)
-        return Size(slots, memory_mb, requirements.mounts, resources, requirements.limited)
+        return Size(slots, memory_mb, mounts, resources, requirements.limited)
 
     def select_resources(self, requirements: Requirements) -> Resources:
         """Return those that a worker must have. A limited one that no worker has, like a licence, is the job's own."""

@@ -19,11 +19,12 @@ from forerun.sink.records import Assignment, JobRecord, TreePin
 from forerun.trees.versions import SYSTEM
 
 QUERY_INTERVAL_S = 2.0  # For whatever a worker lacks, or has in another version.
-MIN_INTERVAL_PER_WORKER_S = 0.0001  # Each exchange visits every worker, so it handles many answers at once.
+MIN_INTERVAL_PER_VISIT_S = 0.0001  # An exchange visits each tree of each worker, so it handles many answers at once.
 MAX_CHOICE_COUNT = 64
-MAX_PROPOSED_TREE_COUNT = 256  # In one request. The next ones are chosen from the same answers.
+MAX_PROPOSED_TREE_COUNT = 256  # In one request.
 
 Peers = Mapping[str, Peer]
+MountClasses = Mapping[str, str]  # The mount that stands for another one in size classes. Any other stands for itself.
 
 
 class JobTools:
@@ -35,11 +36,15 @@ class JobTools:
         self.refusal = "" if checks.settings.confined else f"The job was submitted unconfined. {UNCONFINED_REMEDY}."
         self._common_names = list(checks.settings.mounts)  # The trees of all commands.
         self._task_mounts: list[str] = []
+        self._refused_mounts: set[str] = set()
+        self._mounts_version = 0  # Grows when those two change.
+        self._mount_classes: tuple[int, MountClasses] = -1, {}  # With the version for which they were computed.
         self._outbox = outbox
         self._election = Election(job.key, outbox.queue_message, past_choices)
         self._absent_voters: Domains = {}  # At the last exchange.
         self._progress = ProgressTable()
         self._request: PinTools | None = None  # In flight.
+        self._unproposed: dict[str, TreePin] = {}  # Chosen together with the trees of earlier requests.
         self._asked_files: dict[str, set[str]] = {}  # By worker, since the last interval began.
         self._awaited_workers: set[str] = set()  # They have yet to answer a GetToolVersions.
         self._repeat_counts: dict[str, int] = {}
@@ -48,7 +53,7 @@ class JobTools:
 
     @property
     def version(self) -> int:
-        return self.pins.eligibility_version + self.holders.version + len(self._common_names)
+        return self.pins.eligibility_version + self.holders.version + len(self._common_names) + self._mounts_version
 
     def require_system(self) -> None:
         if SYSTEM not in self._common_names:
@@ -59,6 +64,7 @@ class JobTools:
         """Each append may name further ones."""
         if added := sorted(set(mounts).difference(self._task_mounts)):
             self._task_mounts += added
+            self._mounts_version += 1
             self.has_news = True
 
     def list_names(self, task_mounts: Collection[str] | None = None) -> list[str]:
@@ -79,6 +85,25 @@ class JobTools:
         pins, differing_files = self.pins.trees, self.pins.differing_files.get(worker, ())
         names = pins.keys() & self.list_names(task_mounts)
         return any(name in differing_files or self.holders.get_error(worker, name, pins[name]) for name in names)
+
+    def classify_mounts(self) -> MountClasses:
+        """Merge the task mounts that no worker's is_usable or is_unable, and no refusal, can tell apart."""
+        if self._mount_classes[0] != self.version and len(self._task_mounts) > 1:
+            differing = {frozenset(each) for each in self.pins.differing_files.values()}
+            groups = [self.pins.trees.keys(), self._refused_mounts, *differing]
+            groups += self.holders.group_trees(self.pins.trees)
+            signatures = zip(*[map(group.__contains__, self._task_mounts) for group in groups], strict=True)
+            first_names: dict[tuple[bool, ...], str] = {}
+            pairs = zip(self._task_mounts, signatures, strict=True)
+            self._mount_classes = self.version, {name: first_names.setdefault(each, name) for name, each in pairs}
+        return self._mount_classes[1]
+
+    def update_refused_mounts(self, peers: Peers) -> None:
+        names = self._election.refused_names - self.pins.trees.keys()
+        voters = _map_voters(peers) if names else {}
+        refused = {name for name in names if self._election.find_refusal(name, voters)}
+        self._mounts_version += refused != self._refused_mounts
+        self._refused_mounts = refused
 
     def is_last_holder(self, worker: str, list_workers: Callable[[], Iterable[str]]) -> bool:
         """Return whether worker has the last name among the holders of a pinned tree. Every scheduler agrees on it."""
@@ -121,6 +146,8 @@ class JobTools:
         if request is self._request:
             self._request, self.has_news = None, self.has_news or bool(request.trees)
             self.pins.add_pins(pins.trees, pins.files)
+            if pins.earlier or any(self.pins.trees.get(name) != pin for name, pin in request.trees.items()):
+                self._unproposed = {}  # Overlapping trees share their donors with those that have won.
             if pins.earlier:
                 self._election.restart(pins.earlier)
 
@@ -133,11 +160,11 @@ class JobTools:
     ) -> PinTools | None:
         """Query the workers, and return a request for the sink."""
         pins, is_due = self.pins, now >= self._next_query_at
-        trees: dict[str, TreePin] | None = None
         has_news = self.has_news or len(pins.disputes) > self._dispute_count
-        if not self.refusal and (is_due or (has_news and now >= self._next_exchange_at)):
+        if not (self.refusal or self._unproposed) and (is_due or has_news) and now >= self._next_exchange_at:
             peers = get_peers()
-            self.has_news, self._next_exchange_at = False, now + len(peers) * MIN_INTERVAL_PER_WORKER_S
+            visit_count = len(peers) * (len(self._task_mounts) + 1)
+            self.has_news, self._next_exchange_at = False, now + visit_count * MIN_INTERVAL_PER_VISIT_S
             self._next_query_at = now + QUERY_INTERVAL_S if is_due else self._next_query_at
             self.holders.send_requests(pins.trees, peers, is_due)
             self._query_files(peers, is_due)
@@ -146,10 +173,12 @@ class JobTools:
                 trees = self._election.choose_pins(
                     names, pins.trees, domains, expects_workers(), now, self._absent_voters
                 )
+                self._unproposed = dict(trees or {})
                 if not trees:
                     self._election.request_reports(names, domains, is_due and trees is not None)
-        if self._request is None and ((proposals := pins.take_proposals()) or trees):
-            trees = dict(islice((trees or {}).items(), MAX_PROPOSED_TREE_COUNT))
+        if self._request is None and ((proposals := pins.take_proposals()) or self._unproposed):
+            names = list(islice(self._unproposed, MAX_PROPOSED_TREE_COUNT))
+            trees = {name: self._unproposed.pop(name) for name in names}
             self._request = PinTools(self.job, trees, proposals, bool(self._election.earlier_pins))
             return self._request
         return None
@@ -198,6 +227,10 @@ class ToolRegistry:
     def version(self) -> int:
         """Grows whenever a job, or a result of its is_usable, may have changed."""
         return self._removed_version + sum([each.version + 1 for each in self.jobs.values()])
+
+    def classify_mounts(self) -> dict[int, MountClasses]:
+        """Return the classes by job key."""
+        return {tools.job.key: classes for tools in self.jobs.values() if (classes := tools.classify_mounts())}
 
     def track_partition(self, assignment: Assignment, checks: ToolChecks) -> None:
         job = assignment.job

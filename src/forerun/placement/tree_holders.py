@@ -1,7 +1,7 @@
 """Has every worker obtain a job's pinned trees, and two keep copies that outlast an upgrade of their hosts."""
 
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Set
 from typing import NamedTuple
 
 from forerun.messages.trees import HeldTrees, HoldTrees
@@ -36,7 +36,7 @@ _NO_HOLDINGS = _Holdings()
 
 class TreeHolders:
     def __init__(self, job_key: int, send_message: Callable[[str, HoldTrees], object]) -> None:
-        self.version = 0  # Grows when a result of has_tree may have changed.
+        self.version = 0  # Grows when a result of has_tree or group_trees may have changed.
         self._job_key = job_key
         self._send_message = send_message
         self._holdings: dict[str, _Holdings] = {}  # By worker.
@@ -45,9 +45,11 @@ class TreeHolders:
         self._settled_state: object = None  # The pins and peers for which no worker had anything left to do.
 
     def record_holdings(self, worker: str, message: HeldTrees) -> None:
-        holdings = _Holdings(frozenset(message.usable), frozenset(message.copied), message.errors)
-        self.version += holdings.usable != self._get_holdings(worker).usable
-        if holdings.errors.keys() - self._get_holdings(worker).errors.keys():
+        usable, previous = frozenset(message.usable), self._get_holdings(worker)
+        interned = {each.usable: each.usable for each in self._holdings.values()}  # Identical sets compare at once.
+        holdings = _Holdings(interned.get(usable, usable), frozenset(message.copied), message.errors)
+        self.version += usable != previous.usable or holdings.errors.keys() != previous.errors.keys()
+        if holdings.errors.keys() - previous.errors.keys():
             self._requests.pop(worker, None)  # Its sources may have arrived during the try that has failed.
         self._holdings[worker], self._settled_state = holdings, None
 
@@ -63,6 +65,12 @@ class TreeHolders:
 
     def get_error(self, worker: str, name: str, pin: TreePin) -> str:
         return "" if self.has_tree(worker, name, pin) else self._get_holdings(worker).errors.get(name, "")
+
+    def group_trees(self, pins: Mapping[str, TreePin]) -> Iterator[Set[str]]:
+        """Yield the distinct sets of names that some worker has, and those for which one has an error."""
+        for usable in {each.usable for each in self._holdings.values()}:
+            yield {name for name, pin in pins.items() if usable.issuperset(_list_trees(name, pin))}
+        yield from {frozenset(each.errors) for each in self._holdings.values()}
 
     def send_requests(self, pins: Mapping[str, TreePin], peers: Mapping[str, Peer], asks_again: bool) -> None:
         if self._settled_state == (pins, peers):

@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Collection
 from functools import partial
-from itertools import chain, groupby, islice
+from itertools import chain, filterfalse, groupby, islice
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -13,6 +13,7 @@ from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import Attempt, Requirements
 from forerun.placement.registry import Size, Worker
 from forerun.placement.sizes import SizeClasses, find_pair_memory_mb
+from forerun.placement.tools import MountClasses
 
 URGENT, CONTINUING, NEW = STAGES = range(3)
 
@@ -38,6 +39,7 @@ class WaitingQueue:
     def __init__(self) -> None:
         self.version = 0  # Grows when get_largest changes.
         self._size_classes = SizeClasses.from_workers([])
+        self._mount_classes: dict[int, MountClasses] = {}  # By job key.
         self._list_prospective: Callable[[int, Size], list[Worker]] = lambda _job_key, _size: []
         self._memory_limits_mb: dict[tuple[int, Size], int] = {}  # Of memory retries, by job key and least size.
         self._subqueues: list[dict[SubqueueKey, deque[Attempt]]] = [{} for _ in STAGES]
@@ -66,13 +68,20 @@ class WaitingQueue:
         """A retry gets its preferred memory as far as two domains have it on workers that can or will run it."""
         if requirements.preferred_memory_mb <= requirements.memory_mb:
             return requirements.memory_mb
-        size = Size(requirements.cpus, 0, requirements.mounts, self._size_classes.select_resources(requirements))
+        mounts = self._merge_mounts(job_key, requirements)
+        size = Size(requirements.cpus, 0, mounts, self._size_classes.select_resources(requirements))
         if (key := (job_key, size)) not in self._memory_limits_mb:
             self._memory_limits_mb[key] = find_pair_memory_mb(self._list_prospective(*key))
         return max(requirements.memory_mb, min(requirements.preferred_memory_mb, self._memory_limits_mb[key]))
 
     def find_class(self, job_key: int, requirements: Requirements) -> Size:
-        return self._size_classes.find_class(requirements, self.grant_memory(job_key, requirements))
+        mounts = self._merge_mounts(job_key, requirements)
+        return self._size_classes.find_class(requirements, self.grant_memory(job_key, requirements), mounts)
+
+    def _merge_mounts(self, job_key: int, requirements: Requirements) -> tuple[str, ...]:
+        if requirements.mounts and (classes := self._mount_classes.get(job_key)):
+            return tuple(sorted({classes.get(name, name) for name in requirements.mounts}))
+        return requirements.mounts
 
     def _find_key(self, partition_key: PartitionKey, role: int, domain: str, requirements: Requirements) -> SubqueueKey:
         job_key = partition_key.job_key
@@ -136,13 +145,21 @@ class WaitingQueue:
         self,
         eligible: list[Worker],
         resource_names: frozenset[str],
+        mount_classes: dict[int, MountClasses],
         list_prospective: Callable[[int, Size], list[Worker]],
     ) -> None:
         """Call whenever eligibility has changed. list_prospective takes a job key and a size."""
         size_classes, self._list_prospective = SizeClasses.from_workers(eligible, resource_names), list_prospective
         limits_mb = {key: find_pair_memory_mb(list_prospective(*key)) for key in self._memory_limits_mb}
-        if (size_classes, limits_mb) != (self._size_classes, self._memory_limits_mb):
-            self._size_classes, self._memory_limits_mb = size_classes, limits_mb
-            self._classified.clear()
-            for key, attempts in [(key, self.take_subqueue(key)) for key in self.list_keys()]:
-                self.add_executions(attempts, key.role, key.excluded_domain)
+        has_same_sizes = (size_classes, limits_mb) == (self._size_classes, self._memory_limits_mb)
+        previous, self._mount_classes = self._mount_classes, mount_classes
+        self._size_classes, self._memory_limits_mb = size_classes, limits_mb
+        job_keys = {key for key in {*previous, *mount_classes} if previous.get(key) != mount_classes.get(key)}
+        if job_keys or not has_same_sizes:
+            self._classify_again(lambda key: not has_same_sizes or key.job_key in job_keys)
+
+    def _classify_again(self, is_outdated: Callable[[PartitionKey], bool]) -> None:
+        self._classified = set(filterfalse(is_outdated, self._classified))
+        keys = [key for key in self.list_keys() if is_outdated(key.partition_key)]
+        for key, attempts in [(key, self.take_subqueue(key)) for key in keys]:
+            self.add_executions(attempts, key.role, key.excluded_domain)

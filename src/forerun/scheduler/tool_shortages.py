@@ -1,7 +1,8 @@
 """Fails the commands whose trees are refused, or which fewer than two failure domains can provide."""
 
 from collections.abc import Iterable
-from itertools import islice
+from itertools import groupby, islice
+from operator import attrgetter
 
 from forerun.costs.waiting import compute_max_wait_s
 from forerun.messages.worker import AUDIT, PartitionKey
@@ -27,6 +28,9 @@ class ToolShortages:
     def check_partitions(self, reactors: Iterable[PartitionReactor], now: float) -> None:
         jobs = self._tables.registry.tools.jobs
         peers = self._tables.registry.map_command_workers() if jobs else {}
+        for tools in jobs.values():
+            tools.update_refused_mounts(peers)
+        self._tables.selector.refresh_pools()
         self._start_times = {
             reactor.key: self._check_partition(reactor, jobs[reactor.key.job_key], peers, now)
             for reactor in reactors
@@ -39,20 +43,17 @@ class ToolShortages:
         keys = [key for key in waiting.list_keys() if key.partition_key == reactor.key]
         start_times = _StartTimes()
         for size in sorted({*(key.size for key in keys), *(each for each in earlier if isinstance(each, Size))}):
-            message, domain_count = tools.find_refusal(size.mounts, peers), 0
-            if not message and (domain_count := self._count_domains(reactor.key, tools, size, peers)) < 2:
+            is_failing, domain_count = bool(tools.find_refusal(size.mounts, peers)), 0
+            if not is_failing and (domain_count := self._count_domains(reactor.key, tools, size, peers)) < 2:
                 start_times[size] = earlier.get(size, now)
-                if self._has_waited(reactor, now - start_times[size]):
-                    details = "\n".join(islice(tools.describe_obstacles(size.mounts, peers), MAX_NAME_COUNT))
-                    message = f"Fewer than two failure domains have the job's version of its tools.\n{details}"
-            for key in keys if message else ():
+                is_failing = self._has_waited(reactor, now - start_times[size])
+            for key in keys if is_failing else ():
                 if key.size == size and not (key.role > AUDIT and domain_count):
-                    _fail_attempts(
-                        reactor, [each for each in waiting.get_subqueue(key) if each.awaits_result(key.role)], message
-                    )
-            for key in waiting.count_ready(reactor) if message else ():
+                    attempts = [each for each in waiting.get_subqueue(key) if each.awaits_result(key.role)]
+                    _fail_for_trees(reactor, attempts, tools, peers)
+            for key in waiting.count_ready(reactor) if is_failing else ():
                 if key.size == size:
-                    _fail_attempts(reactor, reactor.launch_attempts(MAX_UNFIT_COUNT, now, key), message)
+                    _fail_for_trees(reactor, reactor.launch_attempts(MAX_UNFIT_COUNT, now, key), tools, peers)
         for file in tools.pins.disputes:
             if len({each.domain for each in peers.values()}) < 2 or not tools.pins.is_deadlocked(file, peers):
                 continue
@@ -81,6 +82,15 @@ class ToolShortages:
             return False
         work_s = estimate_verified_work_s(reactor) * reactor.claim.job.partition_count
         return elapsed_s >= compute_max_wait_s(work_s, MIN_REDO_S, self._tables.loads.count_idle_slots())
+
+
+def _fail_for_trees(reactor: PartitionReactor, attempts: list[Attempt], tools: JobTools, peers: Peers) -> None:
+    """The tasks of one size class may have different mounts, and each error names the task's own."""
+    for mounts, run in groupby(attempts, attrgetter("requirements.mounts")):
+        if not (message := tools.find_refusal(mounts, peers)):
+            details = "\n".join(islice(tools.describe_obstacles(mounts, peers), MAX_NAME_COUNT))
+            message = f"Fewer than two failure domains have the job's version of its tools.\n{details}"
+        _fail_attempts(reactor, list(run), message)
 
 
 def _fail_attempts(reactor: PartitionReactor, attempts: list[Attempt], message: str) -> None:
