@@ -31,6 +31,7 @@ MIN_FRAME_WORK_S = 0.0005  # Spreading less work than this over more workers cos
 SPREAD_DELAY_FACTOR = 3
 MAX_DECLINE_S = 60.0  # An attempt of this age takes any worker, because the preferred ones may never be free.
 MAX_UNGRANTED_COUNT = 3072  # With this many primaries assigned, new attempts need a grant even if they are instant.
+MAX_PLACEMENTS_PER_STEP = 128  # Of a batch or a single execution. They take about 30 ms (journal/fleet-size.md).
 
 Batch = dict[Attempt, float]  # Attempts with equal requirements, all short or all long, and their estimated durations.
 
@@ -57,6 +58,14 @@ class Batcher:
         self._tables = tables
         self._loads = tables.loads
         self._waiting = tables.executions.waiting
+        self._placement_count = 0  # In this step.
+
+    @property
+    def is_step_full(self) -> bool:
+        return self._placement_count >= MAX_PLACEMENTS_PER_STEP
+
+    def begin_step(self) -> None:
+        self._placement_count = 0
 
     def get_batch_size(self, subqueue: Subqueue, load: WorkerLoad) -> int:
         """Idle slots are filled before any queue, unless there is enough work for all of both."""
@@ -89,6 +98,7 @@ class Batcher:
             load = self._tables.selector.choose_worker(subqueue.demand, candidates, request)
             if load is None or (batches and not is_local):
                 break
+            self._placement_count += 1
             if not is_local:
                 batches[load] = self._fill_grant(subqueue, load, request)
                 break
@@ -97,6 +107,8 @@ class Batcher:
                 grants[load] = replace(load.grant)
             weight = self._get_weight(subqueue, load, request.duration_s)
             self._loads.deduct_executions(load, request.cpus, request.memory_mb, weight)
+            if self.is_step_full:
+                break
         for load, grant in grants.items():  # Each Dispatch is deducted when it is sent.
             self._loads.restore_grant(load, grant)
         if batches:

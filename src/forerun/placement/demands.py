@@ -91,8 +91,8 @@ class DemandTable:
     def list_reserving(self, key: PartitionKey, cpus: int, memory_mb: int) -> list[WorkerLoad]:
         return [load for load, each in self._reservations if _get_size_key(each) == (key, cpus, memory_mb)]
 
-    def send_demands(self, backlogs: Backlogs, is_tick: bool, now: float) -> None:
-        """Call after filling the grants."""
+    def send_demands(self, backlogs: Backlogs, is_tick: bool, now: float, is_unfinished: bool = False) -> None:
+        """Call after filling the grants. With is_unfinished, the next step may fill more, so none of them lapses."""
         previous, self._backlogs = self._backlogs, backlogs
         indices = {key: index for index, (key, _) in enumerate(self._backlogs)}
         self._max_durations_s = {key: each.max_duration_s for (key, _), each in self._backlogs.items()}
@@ -115,11 +115,14 @@ class DemandTable:
                 if (each in reserved) != (each in self._reservations)
             ]
             self._outdated |= {load: None for load, _ in changed}
-        for load in self._granting:
-            self._answer_grant(load, indices)
+        granting, self._granting = self._granting, {}
+        for load in granting:
+            if is_unfinished and load.grant.demand and load.grant.can_admit_demand(load.grant.demand):
+                self._granting[load] = None
+            else:
+                self._answer_grant(load, indices)
         for load in self._outdated:
             self._send_to_worker(load, indices)
-        self._granting.clear()
         self._outdated.clear()
 
     def drop_ended(self) -> None:

@@ -6,7 +6,7 @@ from math import ceil, inf, log2
 from operator import attrgetter, itemgetter
 from typing import TypeVar
 
-from forerun.messages.worker import AUDIT, MIN_HORIZON_S, PRIMARY, DemandKey, PartitionKey, Rank
+from forerun.messages.worker import AUDIT, MIN_HORIZON_S, PRIMARY, URGENT_HORIZON_S, DemandKey, PartitionKey, Rank
 from forerun.placement.batches import Batcher, Subqueue
 from forerun.placement.demands import Backlog, Backlogs
 from forerun.placement.disk import DiskPressure
@@ -21,6 +21,7 @@ MAX_UNFIT_COUNT = 1024  # Of a class that no two domains can run. Its open attem
 MAX_AUDIT_BACKLOG_HORIZONS = 2
 MAX_UNSENT_WIDE_INPUTS = 16_384
 REPORT_INTERVAL_FRACTION = 0.08  # Of the horizon.
+TRANSFER_REPORT_INTERVAL_FRACTION = 0.01  # Of an execution, because few are queued behind one with transfers.
 
 
 class Dispatcher:
@@ -53,6 +54,7 @@ class Dispatcher:
         """
         loads, waiting, progress = self._loads, self._waiting, self._tables.progress
         self._refresh_state(is_sending)
+        self._batcher.begin_step()
         self._tables.limits.begin_step(self._partitions, now)
         ready: dict[SubqueueKey, int] = {}
         for reactor, _ in filter(None, map(self._partitions.get, dict.fromkeys(changed) | self._shortlist.listed)):
@@ -75,7 +77,7 @@ class Dispatcher:
             backlogged := Counter([each.key.partition_key for each in subqueues]), count > slot_count
         )
         for subqueue in subqueues:
-            if not loads.spare:
+            if not loads.spare or self._batcher.is_step_full:
                 break
             self._serve_subqueue(subqueue, now)
             if subqueue.key in ready:
@@ -85,11 +87,21 @@ class Dispatcher:
             )
         listed = self._shortlist.select_subqueues([subqueue for subqueue in subqueues if ready.get(subqueue.key)])
         ready = {subqueue.key: ready[subqueue.key] for subqueue in listed}
-        self._tables.demands.send_demands(self._list_backlogs(subqueues, ready, now), is_tick, now)
+        self._tables.demands.send_demands(self._list_backlogs(subqueues, ready, now), is_tick, now, self.is_unfinished)
         # A partition without a backlog waits for each result.
-        may_wait = len({key.partition_key for key in ready}) == len(self._partitions)
-        may_wait &= loads.horizon_s > MIN_HORIZON_S and not (progress.urgent_jobs or loads.idle or loads.has_transfers)
-        self.report_interval_s = REPORT_INTERVAL_FRACTION * loads.estimate_queued_s() if may_wait else 0.0
+        may_wait = len({key.partition_key for key in ready}) == len(self._partitions) and not self.is_unfinished
+        may_wait &= loads.horizon_s > MIN_HORIZON_S and not (progress.urgent_jobs or loads.idle)
+        self.report_interval_s = self._compute_report_interval_s() if may_wait else 0.0
+
+    @property
+    def is_unfinished(self) -> bool:
+        """Whether the latest step has left grants for the next one."""
+        return self._batcher.is_step_full
+
+    def _compute_report_interval_s(self) -> float:
+        if self._loads.has_transfers:
+            return min(TRANSFER_REPORT_INTERVAL_FRACTION * self._loads.mean_duration_s, URGENT_HORIZON_S)
+        return REPORT_INTERVAL_FRACTION * self._loads.estimate_queued_s()
 
     def _refresh_state(self, is_sending: Callable[[str], bool]) -> None:
         registry, self._congested_domains = self._tables.registry, frozenset()
@@ -166,6 +178,8 @@ class Dispatcher:
         """Launch ready tasks while a grant admits them. Returns how many remain."""
         cpus, memory_mb = subqueue.demand.cpus, subqueue.demand.memory_mb
         while ready_count and not self._waiting.get_subqueue(subqueue.key) and self._is_within_limits(subqueue):
+            if self._batcher.is_step_full:
+                break
             request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(subqueue))
             load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
             if not load:
@@ -222,11 +236,13 @@ class Dispatcher:
         """Assign the subqueue's waiting executions until no grant admits the first, and the audits of its primaries."""
         key = subqueue.key
         while self._waiting.find_first(key) and self._is_within_limits(subqueue):
-            if key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS:
+            if self._batcher.is_step_full or (
+                key.is_wide and self._wide_input_counts.total() >= MAX_UNSENT_WIDE_INPUTS
+            ):
                 return
             batches = (
                 self._batcher.take_batches(subqueue, self._exclude_congested(subqueue), now)
-                if self._loads.spare
+                if self._selector.has_grant(subqueue.demand)
                 else {}
             )
             if not batches:

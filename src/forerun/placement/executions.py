@@ -56,6 +56,7 @@ class ExecutionTable:
         self._latest: tuple[dict[Attempt, Execution], ...] = ({}, {})
         self._unconfirmed: dict[str, set[int]] = {}  # Worker -> ids from earlier connections that no inventory covers.
         self.next_id = incarnation % FIRST_EXECUTION_LIMIT + 1
+        self.attached_count = 0
 
     def is_busy(self, worker: str) -> bool:
         return bool(self.by_worker.get(worker))
@@ -125,6 +126,7 @@ class ExecutionTable:
 
     def attach_execution(self, load: WorkerLoad, attempt: Attempt, entry: InventoryEntry, now: float) -> None:
         site, latest = load.worker.site, self._latest[entry.role == AUDIT]
+        self.attached_count += 1
         changed_at = now - entry.age_s if entry.cpus else now
         self.by_worker.setdefault(site.worker, {})[entry.execution] = latest[attempt] = Execution(
             entry.execution, attempt, entry.role, site, entry.cpus, changed_at, latest.get(attempt)

@@ -227,11 +227,18 @@ class WorkerSelector:
         is_vacant = granted.partition_key == demand.partition_key or not self._backlogged[granted.partition_key]
         return is_vacant and demand.rank <= granted.rank and demand.urgent >= granted.urgent
 
+    def has_grant(self, demand: DemandKey) -> bool:
+        """Return False if choose_worker would return None for demand, whatever the candidates and the request."""
+        return any(not load.grant.demand or self.can_fill(load, demand) for load in self._loads.spare)
+
     def _iterate_idle(self, demand: DemandKey, pool: Pool) -> Iterator[WorkerLoad]:
         """Rotate among the nearest idle workers, and for a retry among all, so that no faulty one gets every try."""
         idle = self._loads.idle
         if demand.rank.stage == URGENT:
             return iter(idle)
+        if len(idle) <= SAMPLE_SIZE < len(pool.loads):  # Otherwise a saturated pool would be searched to its end.
+            nearest = sorted(filter(pool.loads.__contains__, idle), key=pool.loads.__getitem__)
+            return iter(sorted(nearest, key=attrgetter("use_number")))
         ordered = filter(idle.__contains__, pool.loads)
         return chain(sorted(islice(ordered, SAMPLE_SIZE), key=attrgetter("use_number")), ordered)
 
@@ -274,6 +281,9 @@ class WorkerSelector:
             if limit and limit.is_preference:
                 return self.choose_worker(demand, candidates, request._replace(spread_limit=None))
             return None
+        is_ideal = best.grant.idle_slots >= cpus and not (avoided or best.is_disk_full)
+        if is_ideal and all(best.worker.name in workers for _, workers in inputs):
+            return best
         sample = [best]
         if avoided or best.is_disk_full or 0 < best.grant.idle_slots < cpus:
             sample += islice(usable, None if best.is_disk_full else SAMPLE_SIZE)

@@ -24,11 +24,17 @@ class Duplicator:
         self._executions = tables.executions
         self._partitions = partitions
         self._next_stall_check_at = 0.0
+        self._duplicated_versions = -1, -1  # Until one of them grows, no absent worker has an unsuspected execution.
 
     def duplicate_absent(self) -> None:
         """Duplicate the executions of absent workers, unless all were absent and more are about to return."""
         registry = self._tables.registry
-        if registry.responsive_count < len(registry.workers) and not registry.is_recovering():
+        has_absent, versions = (
+            registry.responsive_count < len(registry.workers),
+            (registry.version, self._executions.attached_count),
+        )
+        if has_absent and versions != self._duplicated_versions and not registry.is_recovering():
+            self._duplicated_versions = versions
             for worker in registry.workers.values():
                 if not worker.is_responsive:
                     self._executions.duplicate_all(worker.name)
@@ -59,7 +65,7 @@ class Duplicator:
         overdue = {each: elapsed_s for load in loads for each, elapsed_s in self._iterate_overdue_primaries(load)}
         stalled = {load for load in loads if overdue and self._has_only_outliers(load, now)}
         for execution in sorted(overdue, key=overdue.__getitem__) if stalled else ():
-            if (allowed := self._list_allowed_loads(execution)) and stalled.issuperset(allowed):
+            if (allowed := list(self._iterate_allowed_loads(execution))) and stalled.issuperset(allowed):
                 return self._restart_execution(execution, overdue[execution])
 
     def _iterate_overdue_primaries(self, load: WorkerLoad) -> Iterator[tuple[Execution, float]]:
@@ -105,12 +111,13 @@ class Duplicator:
         if (expected_s := self._find_expected_s(reactor, execution)) is not None:
             # Busy workers count too: a late audit keeps them busy with speculation that it may undo.
             return elapsed_s > STRAGGLER_FACTOR * expected_s + self._tables.loads.horizon_s and any(
-                load.worker.name != execution.site.worker for load in self._list_allowed_loads(execution)
+                load.worker.name != execution.site.worker for load in self._iterate_allowed_loads(execution)
             )
         return (
             _is_outlier(reactor, execution.attempt, elapsed_s)
             and (execution.role == PRIMARY or self._find_partner(execution) is None)
-            and not self._tables.loads.idle.keys().isdisjoint(self._list_allowed_loads(execution))
+            and bool(self._tables.loads.idle)
+            and not self._tables.loads.idle.keys().isdisjoint(self._iterate_allowed_loads(execution))
         )
 
     def _needs_restart(self, reactor: PartitionReactor, execution: Execution, elapsed_s: float) -> bool:
@@ -141,13 +148,13 @@ class Duplicator:
         ended_at = attempt.reported_at or (partner.changed_at if partner and not partner.cpus else 0)
         return max(ended_at - attempt.launched_at, 0) if ended_at else None
 
-    def _list_allowed_loads(self, execution: Execution) -> list[WorkerLoad]:
+    def _iterate_allowed_loads(self, execution: Execution) -> Iterator[WorkerLoad]:
         key, selector = execution.attempt.partition_key, self._tables.selector
         selector.refresh_pools()
         size = self._executions.waiting.find_class(key.job_key, execution.attempt.requirements)
         healthy, _ = selector.get_pools(key, size)
         excluded_domain = self._executions.get_excluded_domain(execution.attempt, execution.role)
-        return [load for load in healthy.loads if load.worker.site.domain != excluded_domain]
+        return (load for load in healthy.loads if load.worker.site.domain != excluded_domain)
 
 
 def _is_outlier(reactor: PartitionReactor, attempt: Attempt, elapsed_s: float) -> bool:
