@@ -83,8 +83,9 @@ class TreeProvider:
     def hold_trees(self, message: HoldTrees) -> HeldTrees:
         self._job_trees[message.job_key] = {(name, pinned.id) for name, pinned in message.trees}
         self._search_listings.set_hosts(message.job_key, message.hosts)
+        copied_names = set(message.copied_names)
         for name, pinned in message.trees:
-            self._get_held_tree(name, pinned.id).start_preparation(pinned.sources, name in message.copied_names)
+            self._get_held_tree(name, pinned.id).start_preparation(pinned.sources, name in copied_names)
         self._release_unused_trees()
         self._reports[message.job_key] = self._build_held_trees(message.job_key)
         return self._reports[message.job_key]
