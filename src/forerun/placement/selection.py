@@ -61,11 +61,14 @@ class Candidates(NamedTuple):
     blocked_sites: frozenset[Site] = frozenset()
 
     def list_loads(self) -> list[WorkerLoad]:
-        return [
+        return list(self.iterate_loads())
+
+    def iterate_loads(self) -> Iterator[WorkerLoad]:
+        return (
             load
             for load in self.pool.loads
             if load.worker.site.domain not in self.blocked_domains and load.worker.site not in self.blocked_sites
-        ]
+        )
 
 
 class SpreadLimit(NamedTuple):
@@ -250,7 +253,7 @@ class WorkerSelector:
         transfer_s = extra_s_per_byte and extra_s_per_byte * byte_count
         delay_s = transfer_s + (slowdown - 1 and (slowdown - 1) * request.duration_s)
         is_late = delay_s > request.max_delay_s or (transfer_s > request.duration_s and request.max_delay_s < inf)
-        return is_late and any(each.worker.name not in slow for each in candidates.list_loads())
+        return is_late and any(each.worker.name not in slow for each in candidates.iterate_loads())
 
     def choose_worker(self, demand: DemandKey, candidates: Candidates, request: Request) -> WorkerLoad | None:
         """Return the best of the inputs' holders and a few candidates with a grant, or None to wait for one."""
