@@ -49,12 +49,17 @@ def plan_reservation(slots: int, memory_mb: int, holders: Iterable[AcceptedExecu
     return Reservation(delay_s, slots, memory_mb)
 
 
+# The constant parts of a demand's rank: negated priority, stage, job key, abundance, lead, and its index and key.
+_DemandRank = tuple[int, int, int, int, int, int, DemandKey]
+
+
 @dataclass(slots=True)
 class _Account:
     """One connected scheduler."""
 
     grant: Grant  # As the scheduler knows it.
     demands: list[Demand] = field(default_factory=list)
+    ranks: list[_DemandRank] = field(default_factory=list)  # One for each of demands.
     answer_due_at: float = inf
     served_at: float = -inf
     awaits_drain_time: bool = False  # It has a new demand for several slots, and chooses where to reserve them.
@@ -119,6 +124,10 @@ class GrantTable:
         wide_keys = {each.key for each in demands if each.key.cpus > 1}
         account.awaits_drain_time |= bool(wide_keys and wide_keys - {each.key for each in account.demands})
         account.demands, account.answer_due_at, self._has_changed = demands, inf, True
+        account.ranks = [
+            (key.rank.negated_priority, key.rank.stage, key.partition_key.job_key, key.rank.abundance, lead, index, key)
+            for index, (key, lead, _, _) in enumerate(demands)
+        ]
         self._update_urgent_claims()
         if self._reserved_since:
             keys = {each.key.partition_key.job_key for each in self._iterate_demands() if each.reserves}
@@ -346,16 +355,17 @@ class GrantTable:
                 updates.append((scheduler, common))
         return updates
 
-    def _choose_grantee(self, space: Grant, now: float) -> tuple[str | None, Grant, Grant]:
-        """Return the scheduler whose demand is served next, if any, its Grant, and that of the other schedulers."""
-        count_declines, get_service_s = self._count_declines, self._get_service_s
-        ranked = sorted(
+    def _rank_demands(self, now: float) -> list[tuple[int, int, int, float, int, int, float, str, int]]:
+        """Each element ends with the scheduler and the demand's index. Every frame needs this, so it avoids calls."""
+        has_penalties = self._stalled_until or max(self._lapse_counts.values(), default=0) > 1
+        service_s = {job_key: self._get_service_s(job_key) for job_key in self._service_s}
+        ranked = [
             (
-                count_declines(key) + (self._stalled_until.get(key.partition_key.job_key, now) > now),
-                key.rank.negated_priority,
-                key.rank.stage,
-                get_service_s(key.partition_key.job_key),
-                key.rank.abundance,
+                self._count_declines(key) + (self._stalled_until.get(job_key, now) > now) if has_penalties else 0,
+                negated_priority,
+                stage,
+                service_s.get(job_key, self._virtual_time_s),
+                abundance,
                 lead,
                 account.served_at,
                 name,
@@ -363,14 +373,21 @@ class GrantTable:
             )
             for name, account in self.accounts.items()
             if now < account.answer_due_at
-            for index, (key, lead, *_) in enumerate(account.demands)
-        )
+            for negated_priority, stage, job_key, abundance, lead, index, key in account.ranks
+        ]
+        ranked.sort()
+        return ranked
+
+    def _choose_grantee(self, space: Grant, now: float) -> tuple[str | None, Grant, Grant]:
+        """Return the scheduler whose demand is served next, if any, its Grant, and that of the other schedulers."""
         by_level: dict[tuple[int, bool], Grant] = {}
         grantee, chosen, reservation = None, space, None
         waiting_priority = -inf  # The highest of an urgent or reserving demand that does not fit.
         units = space.units  # Less those that an earlier demand is gathering.
-        for *_, name, index in ranked:
+        for *_, name, index in (ranked := self._rank_demands(now)):
             key, _, max_duration_s, reserves = self.accounts[name].demands[index]
+            if chosen.demand and chosen.demand.cpus >= space.idle_slots:  # No later demand may bypass it.
+                break
             if key.resources and (lacking := list_lacking(key.resources, units)):
                 units = units | dict.fromkeys(lacking if reserves and grantee is None else (), 0)
                 continue
