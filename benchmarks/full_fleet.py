@@ -26,6 +26,7 @@ from forerun.job.format.codec import decode_graph
 from forerun.messages.checkpoints import HeldCheckpoints
 from forerun.messages.peer import PeerMessage
 from forerun.messages.worker import ErrorKind, FromWorker, Hello, Replicate, Replicated, ToWorker
+from forerun.net.reader_set import TIMER_RESOLUTION_S
 from forerun.outputs import (
     MAX_INLINE_BYTES,
     SYNTHETIC_FILE_NAME,
@@ -112,6 +113,8 @@ class SchedulerNode(Node):
             callback(*arguments)
             if callback != self.load_graph:  # The real one has a thread for that.
                 longest_s[callback.__name__] = max(longest_s[callback.__name__], self.get_time() - called_at)
+        if self.core.has_unfinished_step:
+            self.call_later(TIMER_RESOLUTION_S, bool)
         if self.fleet.now > SUBMISSION_S + 1:
             longest_s["iteration"] = max(longest_s["iteration"], self.get_time() - started_at)
 

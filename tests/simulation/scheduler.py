@@ -10,6 +10,7 @@ from forerun.job.format.reuse import REUSE_PLAN_FORMAT
 from forerun.messages.peer import PeerHello, PeerMessage, Preempt, split_frames
 from forerun.messages.status import GetStatus
 from forerun.messages.worker import FromWorker
+from forerun.net.reader_set import TIMER_RESOLUTION_S
 from forerun.partition.components import StoredPartition
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
 from forerun.partition.interfaces import Append
@@ -77,7 +78,9 @@ class SchedulerProcess(Process):
         if self.core.partitions.takeovers:  # Checked apart from the launches that follow.
             self._deliver_event(self.core.complete_takeovers)
         self._deliver_event(self.core.run_step)
-        self._is_step_scheduled = False
+        self._is_step_scheduled = self.core.has_unfinished_step
+        if self._is_step_scheduled:
+            self.call_later(TIMER_RESOLUTION_S, self._run_step)
 
     # Connections
 

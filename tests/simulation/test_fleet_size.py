@@ -36,7 +36,7 @@ def count_calls(monkeypatch, cluster, owner, method_name):
 
 def test_first_launches_are_spread_over_steps_and_fill_every_slot(monkeypatch):
     monkeypatch.setattr("forerun.placement.batches.MAX_PLACEMENTS_PER_STEP", 8, raising=False)
-    cluster = start_cluster(make_workers(20))
+    cluster = start_cluster(make_workers(20), tick_interval_s=0.5)
     counts = count_calls(monkeypatch, cluster, Batcher, "send_batch")
     job = cluster.submit_job(make_tasks("task", 40, sleep_ms=1000))
     cluster.run_until(lambda: count_running_executions(cluster) == 40, timeout_s=0.3)

@@ -222,12 +222,29 @@ class WorkerRegistry:
         self._are_domains_outdated = False
         present = [worker.hello for worker in self.workers.values() if worker.is_responsive]
         for name, domain in assign_domains(present, self._domains).items():
-            worker = self.workers[name]
-            if worker.site.kernel:
-                self._domains[worker.hello.kernel_id] = self._domains[worker.hello.host] = domain
-            if domain != worker.site.domain:
-                worker.site = replace(worker.site, domain=domain)
-                self._version += 1
+            self._set_domain(self.workers[name], domain)
+
+    def _assign_own_domain(self, worker: Worker) -> bool:
+        """Do _update_domains for a worker that has appeared, if that can affect no other. Returns whether it did."""
+        machine = worker.hello.host, worker.hello.kernel_id
+        names = {*machine} - {""}
+        related = [
+            each
+            for each in self.workers.values()
+            if each.hello.host in names or each.hello.kernel_id in names or each.site.domain in names
+            if each.is_responsive and each is not worker
+        ]
+        has_same_machine = all((each.hello.host, each.hello.kernel_id) == machine for each in related)
+        if is_simple := has_same_machine and bool(related or self._domains.keys().isdisjoint(names)):
+            self._set_domain(worker, related[0].site.domain if related else worker.hello.host)
+        return is_simple
+
+    def _set_domain(self, worker: Worker, domain: str) -> None:
+        if worker.site.kernel:
+            self._domains[worker.hello.kernel_id] = self._domains[worker.hello.host] = domain
+        if domain != worker.site.domain:
+            worker.site = replace(worker.site, domain=domain)
+            self._version += 1
 
     def disconnect_worker(self, worker: Worker) -> None:
         worker.is_connected = False
@@ -259,7 +276,7 @@ class WorkerRegistry:
         self._version += 1
         if worker.site.kernel:
             worker.site.kernel.add_worker(worker.hello.host)
-        if self._kernels:
+        if self._kernels and (self._are_domains_outdated or not self._assign_own_domain(worker)):
             self._update_domains()
 
     def _mark_absent(self, worker: Worker) -> None:

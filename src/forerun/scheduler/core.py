@@ -133,6 +133,11 @@ class Scheduler:
         """How long the caller may leave the workers' frames unread, to deliver them together."""
         return self._dispatcher.report_interval_s
 
+    @property
+    def has_unfinished_step(self) -> bool:
+        """Whether the caller should call run_step again without an event, after its other work."""
+        return self._dispatcher.is_unfinished
+
     def add_worker(self, hello: Hello) -> None:
         if load := self.tables.loads.by_name.get(hello.name):
             self.tables.demands.forget_worker(load)

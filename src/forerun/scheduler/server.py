@@ -31,6 +31,7 @@ from forerun.net.connection import Connection
 from forerun.net.dialer import maintain_scheduler_connections
 from forerun.net.expiry import get_expiry_time
 from forerun.net.membership import Member, Membership
+from forerun.net.reader_set import TIMER_RESOLUTION_S
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.partition.failures.sink_checks import CHECK_BATCH_ID
@@ -208,7 +209,9 @@ class SchedulerServer:
 
     def _run_step(self) -> None:
         self._deliver_event(self._core.run_step)
-        self._is_step_scheduled = False
+        self._is_step_scheduled = self._core.has_unfinished_step and not self._stopped.done()
+        if self._is_step_scheduled:  # Not call_soon, with which each wake-up of a coroutine would wait for a step.
+            self._loop.call_later(TIMER_RESOLUTION_S, self._run_step)
 
     async def _watch_assignments(self) -> None:
         while not self._stopped.done():
