@@ -160,7 +160,7 @@ class Replicator:
     ) -> bool:
         """Take holds until one has to wait for a target. Returns whether any needs a copy that a worker could take."""
         key, is_incomplete = partition.reactor.key, False
-        requests: dict[str, Replicate] = {}
+        outputs_by_target: dict[str, dict[int, FileSet]] = {}
         request_bytes: Counter[str] = Counter()
         free = targets.free
         while holds and self._remaining_count > 0:
@@ -177,14 +177,14 @@ class Replicator:
                         break
                     partition.replicas.add_hold(task, digest, target := worker.name, is_complete=False)
                     targets.requested_tasks.add(task)
-                    request = requests.setdefault(target, Replicate(key, [], []))
-                    request.tasks.append(task)
-                    request.outputs.append(shortage.output)
+                    outputs = outputs_by_target.setdefault(target, {})
+                    outputs[task] = shortage.output
                     request_bytes[target] += sum(file.size for file in shortage.output.files)
-                    if len(request.tasks) >= MAX_REQUEST_OUTPUTS or request_bytes[target] >= MAX_REQUEST_BYTES:
+                    if len(outputs) >= MAX_REQUEST_OUTPUTS or request_bytes[target] >= MAX_REQUEST_BYTES:
                         free.remove(worker)
             holds.popleft()
-        for target, request in requests.items():
+        for target, outputs in outputs_by_target.items():
+            request = Replicate(key, list(outputs), list(outputs.values()))
             deadline = now + compute_copy_timeout_s(request_bytes[target])
             self._requests[target] = _Request(key, departing.name, request.tasks, deadline)
             self._tables.outbox.define_partition(target, partition.reactor.get_definition())

@@ -1,6 +1,5 @@
 """What it would cost to produce an output again if no worker held it or any of its ancestors."""
 
-from collections import deque
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -45,7 +44,7 @@ class RedoCosts:
         self._cpus = narrow_integers(graph.cpus)
         self._levels = narrow_integers(graph.levels)
         unprotected = np.array(log.unprotected_vertices, np.int32)
-        self._queued = deque([unprotected[graph.levels[unprotected].argsort(kind="stable")]])
+        self._queued = [unprotected[graph.levels[unprotected].argsort(kind="stable")]]
         # For a verified task whose step has no samples: the time that a level of the job has taken.
         level_count = int(graph.levels[log.committed[: graph.task_count]].max(initial=0)) + 1
         self._unknown_duration_s = max(log.committed_at - submitted_at, 0) / level_count
@@ -60,12 +59,9 @@ class RedoCosts:
 
     def update_costs(self) -> bool:
         """Returns whether every queued task has been reached."""
-        remaining_count = MAX_UPDATED_TASKS
-        while self._queued and remaining_count:
-            vertices, rest = np.split(self._queued.popleft(), [remaining_count])
-            if len(rest):
-                self._queued.appendleft(rest)
-            remaining_count -= len(vertices)
+        if self._queued:  # Most arrays have a few tasks, and a call of numpy costs as much as twenty of those.
+            vertices, rest = np.split(np.concatenate(self._queued), [MAX_UPDATED_TASKS])
+            self._queued = [rest] if len(rest) else []
             self._add_costs(vertices)
         return not self._queued
 
