@@ -4,6 +4,8 @@ from collections.abc import Callable, Container, Hashable, Iterator, Sequence
 from itertools import compress
 from typing import Any
 
+import numpy as np
+
 from forerun.job.format.graph import COMMAND_FLAG
 from forerun.lineage.tags import TASK_MASK, get_attempt_epoch
 from forerun.lineage.tasks import COMMITTED, SUPERSEDED, VERIFIED, WAITING
@@ -336,11 +338,14 @@ class PartitionReactor:
 
     # Inventories
 
+    def restore_rows(self) -> Iterator[None]:
+        """The first phase of a takeover, which needs no inventory."""
+        self._instructions.defer_requests()
+        return self.parts.restoration.verify_rows(self.parts.tools.has_trees)
+
     def adopt_attempts(self, inventories: list[Inventory], now: float) -> Iterator[None]:
         """Open the attempts of earlier epochs that can continue. The caller then applies their executions."""
         parts = self.parts
-        self._instructions.defer_requests()
-        yield from parts.restoration.verify_rows(parts.tools.has_trees)
         verified_count = parts.commits.committed_count + parts.commits.count_verified() + parts.tasks.live_count
         adopted, result_count = yield from parts.adoption.adopt_attempts(inventories, parts.levels.tolist(), now)
         parts.commits.add_adopted([attempt.id for attempt in adopted])
@@ -393,9 +398,17 @@ class PartitionReactor:
                 self.parts.replicas.drop_holds([task])
 
     def add_replicas(self, worker: str, replicas: list[tuple[int, bytes, bool]]) -> None:
-        """Apply Replicated.replicas."""
+        """Like add_replica, for Inventory.replicas or Replicated.replicas."""
+        tasks, add_hold = self.parts.tasks, self.parts.replicas.add_hold
+        own_tasks, vertices = range(tasks.first_task, tasks.first_task + tasks.task_count), []
         for task, digest, is_complete in replicas:
-            self.add_replica(task, digest, worker, is_complete)
+            if task in own_tasks:
+                add_hold(task, digest, worker, is_complete)
+                vertices.append(task - tasks.first_task)
+            else:
+                self.add_replica(task, digest, worker, is_complete)
+        unneeded = (own := np.array(vertices, np.int32))[~self.parts.outputs.find_needed(own)]
+        self.parts.replicas.drop_holds((unneeded + tasks.first_task).tolist())
 
     # Other partitions and the sink
 

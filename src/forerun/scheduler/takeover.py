@@ -27,6 +27,7 @@ class Takeover:
         self.reports: dict[str, list[Report]] = {}
         self._registry = registry
         self._check_count = 0
+        self._restoration = partition.reactor.restore_rows()
         self._slices: Iterator[None] | None = None  # Once the adoption has begun.
         self._stale_count = 0
 
@@ -55,6 +56,8 @@ class Takeover:
     def apply_slice(self, tables: PlacementTables, now: float) -> bool | None:
         """Returns whether only complete_adoption remains, or None while inventories are awaited."""
         if self._slices is None:
+            if next(self._restoration, True) is None:
+                return False
             if not self._has_inventories():
                 return None
             self._slices = self._adopt_inventories(tables, now)

@@ -12,6 +12,8 @@ duplicate those of its absent workers.
 from collections.abc import Generator, Iterable, Iterator
 from itertools import chain
 
+import numpy as np
+
 from forerun.lineage.tags import TASK_BITS, TASK_MASK, get_attempt_epoch, make_attempt_id
 from forerun.lineage.tasks import COMMITTED, RUNNING, WAITING, TaskTable
 from forerun.messages.worker import AUDIT, PRIMARY, Inventory, InventoryEntry
@@ -19,7 +21,7 @@ from forerun.outputs import combine_input_digests, compute_output_digest
 from forerun.partition.failures.rollbacks import Rollbacks
 from forerun.partition.interfaces import Instructions
 from forerun.partition.state.attempts import CLOSED, Attempt, AttemptTable
-from forerun.partition.state.outputs import OutputTable
+from forerun.partition.state.outputs import BlobOutput, OutputTable
 from forerun.partition.takeover.launches import LoggedLaunches
 from forerun.partition.takeover.slices import split_slices
 from forerun.sink.records import CommitBatch
@@ -62,8 +64,10 @@ class Adoption:
         tasks, adopted, ended_count = self._tasks, [], 0
         candidates: dict[int, list[InventoryEntry]] = {}
         self._superseded_ids.update(*(inventory.revoked for inventory in inventories))
+        remote_edges = np.flatnonzero(np.frombuffer(tasks.inputs, np.int32) >= tasks.task_count)
+        remote_counts = np.diff(remote_edges.searchsorted(tasks.input_offsets)).tolist()  # By vertex.
         for entries in split_slices(list(chain.from_iterable(inventory.entries for inventory in inventories))):
-            self._add_candidates(candidates, entries)
+            self._add_candidates(candidates, entries, remote_counts)
             yield
         yield from self._add_pending(candidates)
         self._adopted_ids, self._superseded_ids, self._launches = set(), set(), LoggedLaunches(tasks, [])
@@ -98,14 +102,18 @@ class Adoption:
         self.unchecked[vertex] = attempt, first.input_digest
         return attempt
 
-    def _add_candidates(self, candidates: dict[int, list[InventoryEntry]], entries: list[InventoryEntry]) -> None:
+    def _add_candidates(
+        self, candidates: dict[int, list[InventoryEntry]], entries: list[InventoryEntry], remote_counts: list[int]
+    ) -> None:
         """Keep, by vertex, the executions of the latest attempt that nothing shows to be superseded."""
         tasks = self._tasks
         for entry in entries:
             attempt_id = entry.attempt_id
             vertex = (attempt_id & TASK_MASK) - tasks.first_task
             is_open = entry.role <= AUDIT and 0 <= vertex < tasks.task_count and tasks.states[vertex] == WAITING
-            if is_open and not self._is_superseded(attempt_id) and self._has_all_remote_inputs(vertex, entry):
+            # It may omit a remote input whose failure this owner does not know, or that was retried.
+            is_open = is_open and len(entry.remote_attempts or ()) == remote_counts[vertex]
+            if is_open and not self._is_superseded(attempt_id):
                 known = candidates.get(vertex)
                 if known is None or known[0].attempt_id >> TASK_BITS < attempt_id >> TASK_BITS:
                     candidates[vertex] = [entry]
@@ -131,10 +139,6 @@ class Adoption:
 
     def _list_remote_inputs(self, vertex: int) -> list[int]:
         return [each for each in self._tasks.get_inputs(vertex) if each >= self._tasks.task_count]
-
-    def _has_all_remote_inputs(self, vertex: int, entry: InventoryEntry) -> bool:
-        """False if entry omits a remote input whose failure this owner does not know, or that was retried."""
-        return len(entry.remote_attempts or ()) == len(self._list_remote_inputs(vertex))
 
     def _list_remote_attempts(self, vertex: int, entry: InventoryEntry) -> list[tuple[int, int]]:
         """Return (vertex, attempt number) for each remote input."""
@@ -175,10 +179,14 @@ class Adoption:
                 continue
             for each in tasks.get_inputs(vertex):
                 if each not in digests:
-                    value = self._outputs.get_output(each)
-                    digests[each] = self._outputs.get_digest(each) if value is None else compute_output_digest(value)
+                    digests[each] = self._compute_digest(each)
             if combine_input_digests(map(digests.__getitem__, tasks.get_inputs(vertex))) != input_digest:
                 self._rollbacks.supersede_attempt(attempt)
+
+    def _compute_digest(self, vertex: int) -> bytes:
+        if (value := self._outputs.values[vertex]) is None:
+            return self._outputs.get_digest(vertex)
+        return value.digest if isinstance(value, BlobOutput) else compute_output_digest(value)
 
 
 def _are_consistent(entries: list[InventoryEntry]) -> bool:
