@@ -107,7 +107,8 @@ class ListingQueue:
         self._unsent_urls: list[str] = []
         self._listings: dict[str, ObjectListing] = {}
         self._error: UnreadableFileError | None = None
-        self._pool = ProcessPool(min(get_core_count(), _MAX_PROCESS_COUNT))
+        self._process_count = min(get_core_count(), _MAX_PROCESS_COUNT)
+        self._pool = ProcessPool(self._process_count)
         self._batches: list[Future[dict[str, ObjectListing]]] = []
 
     def close(self) -> None:
@@ -117,7 +118,7 @@ class ListingQueue:
         """An UnreadableFileError is deferred until collect_listings."""
         self._unsent_urls += [url for url in dict.fromkeys(urls) if url not in self._added_urls]
         self._added_urls.update(self._unsent_urls)
-        if len(self._added_urls) >= 2 * _URLS_PER_BATCH and get_core_count() > 1 and not self._error:
+        if len(self._added_urls) >= 2 * _URLS_PER_BATCH and self._process_count > 1 and not self._error:
             try:
                 self._send_batches(_URLS_PER_BATCH)
             except UnreadableFileError as error:
