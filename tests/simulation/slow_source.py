@@ -1,5 +1,6 @@
 """A source whose bandwidth the simulated workers share."""
 
+from math import inf
 from unittest.mock import patch
 
 from tests.simulation.worker import WorkerProcess
@@ -10,9 +11,10 @@ STEP_S = 0.05
 class SlowSource:
     """Divides bytes_per_s equally between the downloads in progress."""
 
-    def __init__(self, bytes_per_s):
+    def __init__(self, bytes_per_s, max_stream_bytes_per_s=inf):
         self.sent_bytes = 0
         self._bytes_per_s = bytes_per_s
+        self._max_stream_bytes_per_s = max_stream_bytes_per_s
         self._download_count = 0
 
     def patch_workers(self):
@@ -32,7 +34,7 @@ class SlowSource:
         self._download_count += 1
         try:
             while remaining_bytes > 0:
-                bytes_per_s = self._bytes_per_s / self._download_count
+                bytes_per_s = min(self._bytes_per_s / self._download_count, self._max_stream_bytes_per_s)
                 byte_count = min(remaining_bytes, STEP_S * bytes_per_s)
                 yield byte_count / bytes_per_s
                 remaining_bytes -= byte_count

@@ -106,12 +106,15 @@ class PartitionReactor:
         """size must have a launchable task. A lower rank launches first."""
         return self.parts.queue.buckets.get_best_rank(size)
 
+    def is_download_next(self, size: Hashable, defers_downloads: bool) -> bool:
+        return self.parts.queue.buckets.is_download_next(size, defers_downloads)
+
     def launch_attempts(
-        self, count: int, now: float, size: Hashable = None, defers_downloads: bool = False
+        self, count: int, now: float, size: Hashable = None, excludes_downloads: bool = False
     ) -> list[Attempt]:
         """Open up to count attempts of a size class, and return those whose primary execution is due."""
         parts = self.parts
-        vertices = parts.queue.launch_tasks(count, now, size, defers_downloads)
+        vertices = parts.queue.launch_tasks(count, now, size, excludes_downloads)
         attempts = parts.attempts.open_attempts(vertices, now)
         parts.statistics.add_counts(attempt_count=len(attempts))
         parts.commits.launches.add_launches(vertices, now)

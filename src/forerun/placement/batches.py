@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from forerun.job.format.graph import DOWNLOAD_FLAG
 from forerun.messages.worker import URGENT_HORIZON_S, DemandKey, Dispatch, Grant
 from forerun.partition.state.attempts import Attempt
-from forerun.placement.loads import MAX_HORIZON_S, MAX_INSTANT_S, WorkerLoad
+from forerun.placement.loads import EXTRA_PREPARED_COUNT, MAX_HORIZON_S, MAX_INSTANT_S, WorkerLoad
 from forerun.placement.selection import (
     MAX_OVERDRAFT_HORIZONS,
     TRANSFER_BYTES_PER_S,
@@ -175,7 +175,7 @@ class Batcher:
         return min(max(duration_s, self._loads.get_min_duration_s(load, horizon_s)) / horizon_s, 1)
 
     def _estimate_durations_s(self, subqueue: Subqueue, attempts: list[Attempt]) -> list[float]:
-        """At most one execution is queued behind one of an unknown step, or one that downloads its sources."""
+        """At most one execution is queued behind one of an unknown step, and no more downloads than are prepared."""
         unknown_s = max(self._loads.mean_duration_s or inf, self._loads.horizon_s / 2)
         costs, vertices = subqueue.partition.reactor.costs, [each.vertex for each in attempts]
         if len(vertices) >= MIN_BULK_COUNT:
@@ -186,8 +186,12 @@ class Batcher:
         flags = subqueue.partition.reactor.task_flags
         for index, vertex in enumerate(vertices):
             if flags[vertex] & DOWNLOAD_FLAG:
-                durations_s[index] = max(durations_s[index], self._loads.horizon_s / 2)
+                durations_s[index] = max(durations_s[index], self._get_min_download_duration_s())
         return durations_s
+
+    def _get_min_download_duration_s(self) -> float:
+        extra_count = EXTRA_PREPARED_COUNT * len(self._loads.by_name)
+        return self._loads.horizon_s / (2 + extra_count / max(self._tables.selector.slot_count, 1))
 
     def _build_request(self, subqueue: Subqueue, attempt: Attempt, now: float) -> Request:
         tables, costs, requirements = self._tables, subqueue.partition.reactor.costs, attempt.requirements

@@ -175,20 +175,25 @@ class Dispatcher:
     # Launches
 
     def _launch_subqueue(self, subqueue: Subqueue, ready_count: int, now: float) -> int:
-        """Launch ready tasks while a grant admits them. Returns how many remain."""
-        cpus, memory_mb = subqueue.demand.cpus, subqueue.demand.memory_mb
+        """Launch ready tasks while a grant admits them. Returns how many remain.
+
+        Downloads launch singly: a batch is sized for the previous tasks, and its excess would delay every later task.
+        """
+        cpus, memory_mb, reactor = subqueue.demand.cpus, subqueue.demand.memory_mb, subqueue.partition.reactor
         while ready_count and not self._waiting.get_subqueue(subqueue.key) and self._is_within_limits(subqueue):
             if self._batcher.is_step_full:
                 break
-            request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=self._batcher.needs_grant(subqueue))
+            needs_grant, is_download = self._batcher.needs_grant(subqueue), reactor.is_download_next(subqueue.key, True)
+            request = Request(cpus, memory_mb, 0.0, max_delay_s=inf, needs_grant=needs_grant, is_download=is_download)
             load = self._selector.choose_worker(subqueue.demand, self._exclude_congested(subqueue), request)
             if not load:
                 break
-            count = self._batcher.get_batch_size(subqueue, load)
-            keys = self._launch_attempts(subqueue.key, count, now, load.grant.awaits_sources)
+            is_download = reactor.is_download_next(subqueue.key, load.grant.awaits_sources)
+            count = 1 if is_download else self._batcher.get_batch_size(subqueue, load)
+            keys = self._launch_attempts(subqueue.key, count, now, excludes_downloads=not is_download)
             for launched in self._find_subqueues(keys):
                 self._serve_subqueue(launched, now)
-            ready_count = self._waiting.count_ready(subqueue.partition.reactor).get(subqueue.key, 0)
+            ready_count = self._waiting.count_ready(reactor).get(subqueue.key, 0)
         return ready_count
 
     def _is_within_limits(self, subqueue: Subqueue) -> bool:
@@ -207,9 +212,9 @@ class Dispatcher:
         return 1 if may_end else MAX_UNFIT_COUNT
 
     def _launch_attempts(
-        self, key: SubqueueKey, count: int, now: float, defers_downloads: bool = False
+        self, key: SubqueueKey, count: int, now: float, excludes_downloads: bool = False
     ) -> dict[SubqueueKey, None]:
-        attempts = self._partitions[key.partition_key].reactor.launch_attempts(count, now, key, defers_downloads)
+        attempts = self._partitions[key.partition_key].reactor.launch_attempts(count, now, key, excludes_downloads)
         return self._waiting.add_executions(attempts, PRIMARY, "")
 
     def _exclude_congested(self, subqueue: Subqueue) -> Candidates:

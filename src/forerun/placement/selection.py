@@ -101,6 +101,7 @@ class Request(NamedTuple):
     output_bytes: float = inf
     max_delay_s: float = 0.0  # What a slow worker may add before another one would finish sooner.
     needs_grant: bool = True
+    is_download: bool = False  # It may not use Grant.lent_credit.
 
 
 def order_workers(loads: Collection[WorkerLoad], position: float) -> Pool:
@@ -272,6 +273,8 @@ class WorkerSelector:
             if max_duration_s > grant.max_duration_s or (limit and not limit.admits_worker(load, pool)):
                 return False
             if slow and load.worker.name in slow and self._is_too_slow(load, candidates, request):
+                return False
+            if request.is_download and grant.lent_credit and grant.slot_credit <= grant.lent_credit:
                 return False
             if may_overdraw:
                 return grant.slot_credit > -MAX_OVERDRAFT_HORIZONS * grant.slots

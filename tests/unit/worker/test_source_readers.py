@@ -30,8 +30,8 @@ def test_execution_without_sources_passes_readers_that_cannot_begin():
     assert worker.list_called("prepare_request") == [*range(reader_limit), 100, reader_limit]
 
 
-def test_grant_says_whether_readers_for_half_of_the_slots_are_preparing():
-    worker = WorkerHarness(slots=4)
+def test_grant_says_whether_readers_for_a_quarter_of_the_slots_are_preparing():
+    worker = WorkerHarness(slots=8)
     for execution_id, spec in enumerate([READER_SPEC, PLAIN_SPEC, PLAIN_SPEC]):
         worker.dispatch_execution(execution_id, spec=spec)
     assert not measure_space(worker).awaits_sources

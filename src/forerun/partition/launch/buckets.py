@@ -89,6 +89,10 @@ class RankedBuckets:
     def get_best_rank(self, size: Hashable) -> int:
         return self._queues[size].select_heap(False).ranks[0]
 
+    def is_download_next(self, size: Hashable, defers_downloads: bool) -> bool:
+        """With defers_downloads, the tasks with DOWNLOAD_FLAG come after all others."""
+        return self._queues[size].select_heap(defers_downloads) is self._queues[size].downloads
+
     def add_tasks(self, vertices: Iterable[int]) -> None:
         is_queued, task_ranks, kinds, queues = self.is_queued, self._task_ranks, self._kinds, self._queues_by_kind
         retried, has_download = self._retried, self._has_download
@@ -103,12 +107,9 @@ class RankedBuckets:
                     heappush(heap.ranks, rank)
                 heap.buckets[rank].append(vertex)
 
-    def take_tasks(self, size: Hashable, count: int, defers_downloads: bool = False) -> list[int]:
-        """Remove up to count of the tasks that have the best rank of their size class.
-
-        With defers_downloads, the tasks with DOWNLOAD_FLAG come after all others.
-        """
-        heap = self._queues[size].select_heap(defers_downloads)
+    def take_tasks(self, size: Hashable, count: int, excludes_downloads: bool = False) -> list[int]:
+        """Remove up to count of the tasks that have the best rank of their size class."""
+        heap = self._queues[size].others if excludes_downloads else self._queues[size].select_heap(False)
         if not heap.ranks:
             return []
         bucket = heap.buckets[heap.ranks[0]]

@@ -147,11 +147,13 @@ class ReadyQueue:
                 del self._throttled[vertex]
             self.buckets.add_tasks(vertices)
 
-    def launch_tasks(self, count: int, now: float, size: Hashable = None, defers_downloads: bool = False) -> list[int]:
+    def launch_tasks(
+        self, count: int, now: float, size: Hashable = None, excludes_downloads: bool = False
+    ) -> list[int]:
         """Open attempts for up to count of the best tasks of a size class. Fewer mean that none is left."""
         launched: list[int] = []
         while len(launched) < count and (
-            vertices := self.buckets.take_tasks(size, count - len(launched), defers_downloads)
+            vertices := self.buckets.take_tasks(size, count - len(launched), excludes_downloads)
         ):
             launched += self._select_launchable(vertices)
         self._tasks.open_attempts(launched)

@@ -223,12 +223,22 @@ class GrantTable:
             slot_credit -= dispatch.cpus * weight
             memory_credit -= dispatch.memory_mb * weight
         grant.idle_slots, grant.slot_credit, grant.memory_credit = idle_slots, slot_credit, memory_credit
-        grant.awaits_sources = self._queue.awaits_sources
+        if self._queue.awaits_sources:
+            self._lend_credit(grant)
         for execution, since in self._queue.list_transfer_waits(grant.idle_slots).items() if grant.idle_slots else ():
             idle_since = max(since, execution.download_progressed_at) if execution.has_sources else since
             if now - idle_since >= execution.dispatch.horizon_s > execution.dispatch.duration_s:
                 grant.slots -= execution.dispatch.cpus
         return grant
+
+    def _lend_credit(self, grant: Grant) -> None:
+        """While slots are idle, let other tasks use the credit of the short executions that wait for their sources."""
+        grant.awaits_sources = True
+        for dispatch in map(_get_dispatch, self._queue.preparing_readers if grant.idle_slots > 0 else ()):
+            if (weight := dispatch.weight) < 1:
+                grant.lent_credit += dispatch.cpus * weight
+                grant.memory_credit += dispatch.memory_mb * weight
+        grant.slot_credit += grant.lent_credit
 
     def _deduct_queued(self, space: Grant, level: tuple[int, bool]) -> Grant:
         """Return what remains of space for an execution of that level."""

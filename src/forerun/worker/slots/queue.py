@@ -34,12 +34,12 @@ class ExecutionQueue:
         self.unprepared: set[AcceptedExecution] = set()
         self._preparing: dict[AcceptedExecution, float] = {}  # Since when.
         self._unprepared_readers: set[AcceptedExecution] = set()
-        self._preparing_readers: set[AcceptedExecution] = set()
+        self.preparing_readers: dict[AcceptedExecution, None] = {}
 
     @property
     def awaits_sources(self) -> bool:
-        """Whether readers for at least half of the slots are preparing."""
-        return 2 * len(self._preparing_readers) >= self._slots
+        """Whether readers for at least a quarter of the slots are preparing."""
+        return 4 * len(self.preparing_readers) >= self._slots
 
     def add_executions(self, executions: list[AcceptedExecution]) -> None:
         """Queue the executions of one Dispatch behind those of the same level."""
@@ -73,12 +73,12 @@ class ExecutionQueue:
                     continue
                 if execution in readers:
                     readers.remove(execution)
-                    self._preparing_readers.add(execution)
+                    self.preparing_readers[execution] = None
                 unprepared.remove(execution)
                 preparing[execution] = now
                 selected.append(execution)
             weight = 1 if execution.is_small else SMALL_EXECUTIONS_PER_UNIT
-            if execution in self._preparing_readers:
+            if execution in self.preparing_readers:
                 reader_capacity -= 1
             elif execution in preparing:
                 preparing_capacity -= weight
@@ -88,7 +88,7 @@ class ExecutionQueue:
 
     def mark_prepared(self, execution: AcceptedExecution) -> None:
         self._preparing.pop(execution, None)
-        self._preparing_readers.discard(execution)
+        self.preparing_readers.pop(execution, None)
 
     def find_next(self) -> AcceptedExecution | None:
         """Return the first prepared execution, unless the head of the queue is about to begin its preparation."""
