@@ -145,3 +145,23 @@ forward traversal omits the shares (0.51 s to 0.38 s of CPU, one run each). The 
 
 On a quiet machine the main job is acknowledged after 2.2-2.9 s instead of 2.9-3.7 s (3 alternated runs). The changes were not timed
 apart. Of 18 core-seconds, the parsers use 11, with a flat profile; zlib uses 1.6, and clearing fresh pages 1.5.
+
+## 2M commands with 40,000 objects
+
+The job of [the full night](full-night.md) has 738 MB, and took 21 s on 8 cores. A timeline showed three phases in a row: parsing, the lookups of objects, and a serial part of 10 CPU seconds.
+The checks of versions and hashes that were added since cost nothing here: the former apply only to open jobs, and the latter only to stored files.
+
+The load was 40 to 190, so these are CPU seconds. The blobs and the content digest are identical, apart from a new flag.
+
+| Change | Its own gain |
+| --- | --- |
+| Look up objects while later chunks are parsed | The client waits 0.6 to 1.1 s for them instead of 8 to 14 s. Their 25 core-seconds remain. |
+| Splice only the rows that have files, and hash the identifying specs in blocks instead of joining them | Resolving files: 3.9 s to 1.3 s, all of it serial. The client's peak memory: 2.8 GB to 2.0-2.4 GB |
+| Copy scattered rows of one length as single numpy items, instead of slices or masked windows | Gathering a partition's specs, which held the GIL: 63 ms to 17 ms, or 1.5 s for the job. Shuffled rows of 40 bytes: 11.4 ms to 5.8 ms |
+| Cache the parsed `outputs`, and skip the search for a command's last field | 12.9 µs to 11.3 µs for each command, within the noise |
+
+The parsers' 22 core-seconds and the lookups' 25 take 6 s on 8 cores, and about 4 s stay serial, the upload included. What did not help, or was left:
+
+- Pausing the garbage collector did not shorten the resolution of files.
+- Asking for the core count at every chunk read the cgroup's files 700 times. That mistake of the first version took a twentieth of the reading thread's samples.
+- libdeflate would compress the specs in 1.6 core-seconds instead of 3.1, but that runs in parallel. botocore's signer is a third of a lookup, and the check for repeated keys a quarter of parsing. Each is worth under 1 s on 8 cores.
