@@ -9,11 +9,12 @@ from typing import NamedTuple
 
 from forerun.blobs.protocol import compute_copy_timeout_s
 from forerun.sink.blob_protocol import ReleaseCutSpace, ReserveCutSpace, get_bucket_job_key
-from forerun.store.cut_shares import CutShares, CutUsage
+from forerun.store.cut_shares import MAX_SECONDARY_FRACTION, CutShares, CutUsage
 from forerun.store.disk.index import BLOB_OVERHEAD_BYTES
 from forerun.store.disk.storage import BlobStorage
 
 _MEASUREMENT_LIFETIME_S = 1.0
+_SPARE_MEASUREMENT_LIFETIME_S = 30.0  # While no limit is near. A measurement reads the index row of every cut.
 
 
 class _Reservation(NamedTuple):
@@ -37,7 +38,7 @@ class CutSpace:
     async def reserve_space(self, request: ReserveCutSpace) -> bool:
         async with self._lock:
             key, sizes = request.job_key, {each: size + BLOB_OVERHEAD_BYTES for each, size in request.sizes.items()}
-            is_current = time.monotonic() - self._measured_at < _MEASUREMENT_LIFETIME_S
+            is_current = time.monotonic() - self._measured_at < self._get_lifetime_s(sum(sizes.values()))
             if not (is_current and self._shares.is_allowed(self._usage, key, sum(sizes.values()), request.is_required)):
                 self._release_blobs(key, list(sizes))
                 await self._measure_space()
@@ -60,6 +61,12 @@ class CutSpace:
 
     def record_blocked_job(self, job_key: int) -> None:
         self._shares.record_blocked_job(job_key, time.monotonic())
+
+    def _get_lifetime_s(self, byte_count: int) -> float:
+        """No rule of CutShares refuses cuts that together fit MAX_SECONDARY_FRACTION of the free space."""
+        max_bytes = MAX_SECONDARY_FRACTION * self._storage.space.get_unprotected_bytes()
+        has_spare_space = self._usage.job_bytes.total() + byte_count <= max_bytes
+        return _SPARE_MEASUREMENT_LIFETIME_S if has_spare_space else _MEASUREMENT_LIFETIME_S
 
     def _release_blobs(self, job_key: int, digests: list[bytes]) -> None:
         for digest in digests:

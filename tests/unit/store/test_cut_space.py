@@ -3,6 +3,7 @@
 import random
 from hashlib import sha256
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -59,6 +60,16 @@ async def test_optional_cuts_leave_half_of_the_space(store):
     assert await store.reserve_kilobytes(2, 200, is_required=False)
     assert await store.reserve_kilobytes(1, 500)
     assert not await store.reserve_kilobytes(1, 1)
+
+
+@run_async
+async def test_cuts_are_counted_again_only_near_a_limit(store, monkeypatch):
+    await store.storage.check_disk()
+    monkeypatch.setattr(store.storage, "count_retained_bytes", AsyncMock(wraps=store.storage.count_retained_bytes))
+    for now, kilobytes, expected_count in (0, 100, 1), (2, 100, 1), (4, 100, 2):
+        monkeypatch.setattr("forerun.store.cut_space.time", SimpleNamespace(monotonic=lambda now=now: now))
+        assert await store.reserve_kilobytes(1, kilobytes)
+        assert store.storage.count_retained_bytes.call_count == expected_count
 
 
 @pytest.mark.parametrize("change", ["ended", "blocked", "released"])

@@ -132,6 +132,11 @@ class BlobIndex:
         query = f"SELECT pack, size FROM packs WHERE {_IN_BUCKET}"
         return dict(self._select_rows(list[tuple[int, Annotated[int, Meta(ge=0)]]], query, bucket))
 
+    def get_indexed_size(self, bucket: str, pack: int) -> int:
+        """Return the value that list_packs has for pack, or 0."""
+        query = f"SELECT coalesce(max(size), 0) FROM packs WHERE {_IN_BUCKET} AND pack = ?"
+        return self._select_rows(list[tuple[Annotated[int, Meta(ge=0)]]], query, bucket, pack)[0][0]
+
     def list_unpacked_digests(self, bucket: str) -> set[bytes]:
         query = f"SELECT digest FROM blobs WHERE {_IN_BUCKET} AND pack = {NO_PACK}"
         return {digest for (digest,) in self._select_rows(list[tuple[bytes]], query, bucket)}
@@ -143,6 +148,10 @@ class BlobIndex:
     def list_packed_locations(self, bucket: str, pack: int) -> list[Location]:
         query = f"SELECT digest, ?, pack, start, size FROM blobs WHERE {_IN_BUCKET} AND pack = ?"
         return self._select_rows(list[Location], query, bucket, bucket, pack)
+
+    def count_packed_bytes(self, bucket: str, pack: int) -> int:
+        query = f"SELECT coalesce(sum(size), 0) FROM blobs WHERE {_IN_BUCKET} AND pack = ?"
+        return self._select_rows(list[tuple[int]], query, bucket, pack)[0][0]
 
     def count_retained_bytes(self) -> dict[str, int]:
         """Return the space that the blobs of each retained bucket take."""
@@ -214,8 +223,9 @@ class BlobIndex:
     @_repeat_in_memory
     def remove_blobs(self, bucket: str, pack: int, digests: Collection[bytes]) -> None:
         with self._open_transaction() as connection:
-            rows = [(digest, bucket, pack) for digest in digests]
-            connection.executemany(f"DELETE FROM blobs WHERE digest = ? AND {_IN_BUCKET} AND pack = ?", rows)
+            for batch in split_batches(digests, _ROWS_PER_STATEMENT):  # The "+" keeps it from scanning the pack.
+                query = f"DELETE FROM blobs WHERE digest IN ({_repeat_text('?', batch)}) AND {_IN_BUCKET} AND +pack = ?"
+                connection.execute(query, [*batch, bucket, pack])
             _clear_fingerprints(connection, bucket)
 
     @_repeat_in_memory

@@ -169,11 +169,12 @@ class BlobWriter:
                 self._open_packs.discard(pack)
         if pack in self._open_packs:
             return False
-        path, locations = self._layout.get_path(bucket, pack), self._index.list_packed_locations(bucket, pack)
-        if not (indexed_size := self._index.list_packs(bucket).get(pack)):
-            return False  # A failed read has removed blobs from locations that were not deleted.
-        if 2 * (live_bytes := sum(each.size for each in locations)) > indexed_size:
+        if 0 < self._index.get_indexed_size(bucket, pack) < 2 * self._index.count_packed_bytes(bucket, pack):
             return True
+        path, locations = self._layout.get_path(bucket, pack), self._index.list_packed_locations(bucket, pack)
+        if not (indexed_size := self._index.get_indexed_size(bucket, pack)):
+            return False  # A failed read has removed blobs from locations that were not deleted.
+        live_bytes = sum(each.size for each in locations)
         if not self._has_space(live_bytes):
             with suppress(OSError):
                 deallocate_gaps(path, [(each.digest, each.offset, each.size) for each in locations], indexed_size)
