@@ -2,7 +2,7 @@
 
 import pytest
 
-from forerun.scheduler.core import MAX_APPENDS_IN_FLIGHT
+from forerun.scheduler.sink_writes import MAX_APPENDS_IN_FLIGHT
 from tests.simulation.jobs import BLOB_BYTES, Behavior, Job, Program, make_command, make_synthetic
 from tests.simulation.reuse import submit_with_reuse
 from tests.simulation.scenarios import (

@@ -76,6 +76,7 @@ from forerun.scheduler.partitions import OwnedPartitions
 from forerun.scheduler.reports import apply_inventory, apply_report
 from forerun.scheduler.routing import PeerOutbox
 from forerun.scheduler.shares import ShareUpdater
+from forerun.scheduler.sink_writes import SinkWriter
 from forerun.scheduler.sources import SourceTracker
 from forerun.scheduler.tool_shortages import ToolShortages
 from forerun.sink.protocol import Pins, PinTools
@@ -86,8 +87,6 @@ logger = logging.getLogger(__name__)
 TICK_INTERVAL_S = 0.02
 PEER_PING_INTERVAL_S = 2.0
 MAX_HEARTBEAT_AGE_S = 5.0  # After this long without the stores, a job that seems ended may have been retried.
-MAX_APPENDS_IN_FLIGHT = 3  # With many partitions, entries grow instead of overloading the stores.
-MAX_APPEND_TURN_S = 5.0  # An older entry no longer counts. It may wait for space that only another one can free.
 
 
 class Scheduler:
@@ -119,8 +118,7 @@ class Scheduler:
         self._costs = CostExchange(self._peers, active)
         self._peer_clocks: dict[str, RemoteClock] = {}
         self._pending_claims: set[PartitionKey] = set()
-        self._due_entries: dict[PartitionKey, tuple[int, float]] = {}  # The lowest value is appended first.
-        self._appending: set[PartitionKey] = set()
+        self._sink_writer = SinkWriter(active)
         self._next_check_at = 0.0
         self._next_ping_at = 0.0
         self._heartbeat_at = -inf
@@ -385,6 +383,7 @@ class Scheduler:
         if assignments.revision >= self.partitions.assignments.revision:
             self.partitions.apply_assignments(assignments)
             self._costs.remove_ended_jobs(assignments)
+            self._sink_writer.apply_assignments(assignments)
             self._claim_partitions()
             self._update_quarantines()
             self._shares.record_change()
@@ -489,7 +488,7 @@ class Scheduler:
         self._dispatcher.dispatch_executions(keys, now, self._has_ticked, self.effects.is_sending)
         self._has_ticked = False
         self.tables.outbox.flush_messages()
-        self._write_to_sink(changed, now)
+        self._sink_writer.start_writes(changed, now, self.effects.get_wall_time())
 
     def complete_takeovers(self) -> None:
         if takeover_count := len(self.partitions.takeovers):
@@ -507,24 +506,6 @@ class Scheduler:
             reactor.apply_pins(now)
         for request in self.tables.registry.exchange_tool_messages():
             self.effects.pin_tools(request)
-
-    def _write_to_sink(self, changed: list[PartitionReactor], now: float) -> None:
-        active, due = self._active, self._due_entries
-        for reactor in changed:
-            reactor.start_copy_batches()
-            if reactor.key not in due and reactor.is_entry_due(now):
-                due[reactor.key] = -reactor.claim.job.priority, reactor.appended_at
-        self._appending = {
-            key
-            for key in self._appending
-            if key in active and active[key].reactor.is_appending
-            if now < active[key].reactor.appended_at + MAX_APPEND_TURN_S
-        }
-        while due and len(self._appending) < MAX_APPENDS_IN_FLIGHT:
-            del due[key := min(due, key=due.__getitem__)]
-            if key in active and active[key].reactor.is_entry_due(now):
-                self._appending.add(key)
-                active[key].reactor.append_entry(now)
 
     def run_tick(self) -> None:
         now = self.effects.get_time()

@@ -82,6 +82,7 @@ class CommitPlanner:
         self._instructions = instructions
         self._segments: dict[int, _Segment] = {}  # By number.
         self._roots: set[int] = set()  # The revocable ones.
+        self._awaited_roots: set[int] = set()  # Those of them whose commit a task or another partition awaits.
         self._overdue_results: set[int] = set()  # Those of them that are published, and past their deadline.
         self._root_deadlines: deque[tuple[float, Attempt]] = deque()
         self._open_deadlines: deque[tuple[float, list[Attempt]]] = deque()  # Some attempts were never open.
@@ -126,6 +127,7 @@ class CommitPlanner:
         self._attempts.add_verified(attempt)
         if self._table.is_awaited[vertex] or vertex in self._omissions.omitted:
             self._roots.add(vertex)
+            self._awaited_roots.add(vertex)
             self._urgent_roots.append(attempt)
         elif tasks.flags[vertex] & PUBLISH_FLAG or not tasks.count_consumers(vertex):
             self._roots.add(vertex)
@@ -163,7 +165,7 @@ class CommitPlanner:
         """Call this after every batch of events, once the partition has adopted its attempts."""
         if self._revocable or self._copier.requested:
             self._force_due_roots(now)
-            self._copier.start_batches()
+            self._copier.start_batches(may_defer=self._tasks.live_count > 0 and not self._awaited_roots)
         for vertex in self._copier.take_copied():
             if vertex in self._pending.by_vertex:
                 self._pending.record_copy(vertex, now)
@@ -201,6 +203,7 @@ class CommitPlanner:
     def _remove_revocable(self, vertices: list[int]) -> list[Attempt]:
         attempts = self._attempts.remove_verified(vertices)
         self._roots.difference_update(vertices)
+        self._awaited_roots.difference_update(vertices)
         self._overdue_results.difference_update(vertices)
         self._pending.remove_tasks(vertices)
         return attempts
