@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable
 from hashlib import sha256
 from math import inf
+from operator import attrgetter
 from typing import Any, TypeVar
 
 from msgspec import Struct, structs
@@ -25,18 +26,24 @@ Selector = Callable[[WorkerPartition, int, bytes], bool]
 
 MAX_SMALL_INPUT_BYTES = 1 << 20
 
+_get_size = attrgetter("size")
+
 
 def is_small_task(spec: SyntheticSpec, inputs: list[Output]) -> bool:
     """A task that takes longer than WRITE_DELAY_S is not small: its output is written before it is reported."""
     if spec.output_bytes > MAX_PACKED_BLOB_BYTES or spec.sleep_ms + spec.cpu_ms > 1000 * WRITE_DELAY_S:
         return False
-    sizes = [sum([file.size for file in value.files]) if isinstance(value, FileSet) else len(value) for value in inputs]
-    return sum(sizes) <= MAX_SMALL_INPUT_BYTES
+    input_bytes = 0
+    for value in inputs:
+        input_bytes += sum(map(_get_size, value.files)) if isinstance(value, FileSet) else len(value)
+    return input_bytes <= MAX_SMALL_INPUT_BYTES
 
 
 def select_read_items(entry: DispatchEntry, items: Iterable[T] | None) -> list[T]:
     """items is parallel to entry.inputs."""
-    unread = set(entry.unread_indices or ())
+    if not entry.unread_indices:
+        return list(items or ())
+    unread = set(entry.unread_indices)
     return [item for index, item in enumerate(items or ()) if index not in unread]
 
 
