@@ -1,10 +1,12 @@
 """The stores keep a cut like a result, until its consumers have committed."""
 
+import asyncio
 import shutil
 from hashlib import sha256
 
 from tests.faults.cluster import SLOT_COUNT
 from tests.faults.jobs import SubmittedJob, create_command
+from tests.harness.backups import has_intact_blobs
 from tests.harness.blob_files import list_blobs
 from tests.harness.support import wait_until
 
@@ -32,7 +34,7 @@ def test_cut_is_repaired_backed_up_and_freed(open_cluster, tmp_path):
         job.run_command("cancel", job.id)
         cluster.kill_nodes(*cluster.workers)
         job.run_command("backup", tmp_path / "backup")
-        assert (tmp_path / "backup/blobs" / DIGEST[:1].hex() / DIGEST.hex()).exists()
+        assert asyncio.run(has_intact_blobs(tmp_path / "backup", DIGEST))
         for name in cluster.stores[:2]:
             with cluster.keep_killed(name):
                 cluster.replace_disk(name)

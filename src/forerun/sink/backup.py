@@ -12,10 +12,10 @@ from typing import NoReturn, Protocol
 from msgspec.structs import replace
 
 from forerun.blobs.client import SmallBlobSaver
-from forerun.concurrency import run_until_first
+from forerun.concurrency import run_for_each, run_until_first
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup_archive import BackupArchive, DamagedBackupError, Index, JobIdentity, identify_job
-from forerun.sink.backup_checks import BlobChecker
+from forerun.sink.backup_checks import CONCURRENT_READS, BlobChecker
 from forerun.sink.backup_directory import BackupDirectory
 from forerun.sink.backup_job import (
     SAVED_JOB_FORMAT,
@@ -146,12 +146,16 @@ class _BackupWriter:
         sink, previous_digests = self._sink, {identify_job(job): digest for job, digest in previous}
         index: Index = []
         errors = {}
+        unchanged_jobs = await self._select_unchanged(jobs, previous_digests)
         pending = deque({identify_job(job): job for job in jobs}.values())
         while pending:
             job = pending.popleft()
             previous_digest = previous_digests.get(identify_job(job))
             try:
-                index.append((job, await self._save_job(job, previous_digest)))
+                if previous_digest and identify_job(job) in unchanged_jobs:
+                    index.append((job, previous_digest))
+                else:
+                    index.append((job, await self._save_job(job, previous_digest)))
                 self.saved_jobs.add(identify_job(job))
             except (InvalidInputError, BlobUnavailableError) as error:
                 # The job may have been deleted, or have lost its files. `restore` replaces it by deleting its key.
@@ -164,16 +168,29 @@ class _BackupWriter:
                     index += [(job, previous_digest)] if previous_digest else []
         return index, errors
 
+    async def _select_unchanged(self, jobs: list[JobRecord], digests: Mapping[JobIdentity, bytes]) -> set[JobIdentity]:
+        """Return the ended jobs that equal the SavedJob with their digest, and have no known damage."""
+        unchanged = set()
+
+        async def compare_job(job: JobRecord) -> None:
+            if (identity := identify_job(job)) in digests and not self._checker.get_damaged_digests(identity):
+                with suppress(InvalidInputError):  # _save_job handles a damaged backup and a deleted job.
+                    saved = await read_saved_job(self._archive, digests[identity])
+                    image = await self._sink.get_job_image(job.id, False)
+                    if saved.job.state != "running" and image == replace(saved.image, pin_sets={}):
+                        unchanged.add(identity)  # Only a running job changes its pins.
+
+        await run_for_each(compare_job, (job for job in jobs if job.state != "running"), CONCURRENT_READS)
+        return unchanged
+
     async def _save_job(self, job: JobRecord, previous_digest: bytes | None) -> bytes:
         """Return the digest of the SavedJob."""
         damaged, previous = self._checker.get_damaged_digests(identify_job(job)), None
         with suppress(DamagedBackupError):
             previous = await read_saved_job(self._archive, previous_digest) if previous_digest else None
-        if previous and previous_digest:
+        if previous and identify_job(job) not in self._replaced_jobs:
             image = await self._sink.get_job_image(job.id, False)
-            if previous.job.state != "running" and image == replace(previous.image, pin_sets={}) and not damaged:
-                return previous_digest  # Only a running job changes its pins.
-            if image.assignment.job.key == job.key and identify_job(job) not in self._replaced_jobs:
+            if image.assignment.job.key == job.key:
                 _refuse_earlier_state(image, previous.image)
         writer = _JobWriter(self._sink, self._archive, await JobArchive.open(self._archive, job), self.summary)
         with suppress(DamagedBackupError):
