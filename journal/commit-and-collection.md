@@ -42,7 +42,7 @@ A blob that no record references may belong to a commit in flight, perhaps of an
 would make safety depend on a clock. Reference counts in etcd would put every published file into a transaction. Instead a
 store registers a new incarnation, which revokes all of its uncommitted acknowledgements, and only then reads the references.
 A write that begins afterwards removes its blobs from the candidates. This reuses the restart fence and needs no coordination between
-stores. It costs one retry of the commits in flight.
+stores. It costs one retry of the commits in flight. That became too much once jobs freed cuts; [deletion-fence.md](deletion-fence.md) has its replacement.
 
 Over ten jobs of 2,000 to 5,000 commits, each deleted afterwards, etcd's database reached 9 MiB and its memory 144 MiB by the fourth job and
 stayed there. The store's memory went from 73 to 83 MiB.

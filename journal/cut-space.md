@@ -57,6 +57,7 @@ A task fails only if one of its outputs exceeds the whole file system of a major
 The 15 s only save copying. Safety comes from the fence that freeing already had: the store renews its incarnation, so no earlier acknowledgement can commit, and holds later writes to that
 directory until it has deleted. Extending this to results showed two windows on reading. An inline blob that is already present is not written again, so commits must wait
 at the fence too, not only pulls. And the repair could see a blob as present, for an entry that the other stores committed meanwhile, just before its deletion; it now waits as well.
+A [narrower fence](deletion-fence.md) has since replaced the renewal.
 
 ## Backups
 

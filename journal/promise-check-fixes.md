@@ -37,10 +37,10 @@ None of these has been reproduced, unless it says so. The possible losses come f
 
 - Four were reproduced and fixed later: [`delete` after `recover`](bugs/delete-after-recover-removes-shared-objects.md), [an idle job that had "continued differently"](bugs/restore-refuses-idle-job.md),
   [objects that 0.5.0 had restored](bugs/restored-object-is-lost-with-replaced-stores.md), and [a backup with fewer results](bugs/backup-records-fewer-results.md).
-- `SyncCheckpoints` has no epoch, so a replaced owner could drop its successor's checkpoints.
+- `SyncCheckpoints` has no epoch, so a replaced owner could drop its successor's checkpoints. This was [reproduced and fixed](bugs/replaced-owner-drops-successors-checkpoint.md).
 - Reuse may take two trees for equal while one host still has an earlier large file of the same size.
 - An offline change from a backup, with no scheduler running, probes only the backup's addresses, and its `store.json` may lack the bucket. `renew` completes a pending move without asking whether a majority serves.
-- Inline results may use up the reserve that the commit which frees cuts needs. An entry above 2 MiB may abandon its partition in a loop.
+- Inline results may use up the reserve that the commit which frees cuts needs. An entry above 2 MiB may abandon its partition in a loop. The first was [reproduced](bugs/inline-results-use-up-reserve.md).
 - An outage of a source's filesystem in which `statvfs` still answers may fail tasks. Abandoned reads may block a job's healthy sources.
 - `retry` of an open job reloads every partition, earlier append lists stay, and quarantine and throttling learn for each append separately. Freeing a job of 100 appends from the bucket once took 112 s.
 - One job's lost blobs once made `status --find` fail for all jobs. On a cluster with many other tests' jobs, the dashboard's search once gave no answer in 180 s, for an unknown reason. A refused `DeleteObject` is only logged.
