@@ -42,6 +42,7 @@ def build_tasks(arguments, seed, directory):
     factory = TaskFactory(random.Random(seed), 0.01, "sleep_ms")
     tasks = WORKLOADS[arguments.name][0](factory, arguments.samples, **options)
     tasks, lines = list(tasks), []
+    output_sizes = {task["id"]: task["synthetic"]["output_bytes"] for task in tasks}
     indices = {task["id"]: index for index, task in enumerate(sort_topologically(tasks))}
     tasks = sorted(sort_tasks(tasks), key=lambda task: indices[task["id"]] if arguments.appends else 0)
     if arguments.sort_by:  # Without joins, this order is topological too.
@@ -59,16 +60,15 @@ def build_tasks(arguments, seed, directory):
             task["inputs"] = [each for each in task["inputs"] if not each.startswith(("batch", "panel"))]
         if not (arguments.independent and task["id"].startswith(("batch", "panel"))):
             lines.append(make_command(task.pop("id"), task.pop("inputs"), program, **task))
-    return lines
+    return lines, output_sizes
 
 
 def run_night(arguments, seed):
     logging.disable()
-    hold_inputs, transferred, totals, sizes = Executor.hold_inputs, Counter(), Counter(), {}
+    hold_inputs, transferred, totals = Executor.hold_inputs, Counter(), Counter()
 
     def delay_inputs(executor, request):
         files = [file for value in request.inputs if isinstance(value, FileSet) for file in value.files]
-        sizes.update((file.digest, file.size) for file in files)
         size = sum(file.size for file in files if file.data is None and file.digest not in executor.blobs)
         transferred[executor] += size
         totals["transferred_gb"] += size / 1e9
@@ -90,7 +90,7 @@ def run_night(arguments, seed):
         patch("tests.simulation.jobs.compile_tasks", partial(compile_with_order, arguments.order)),
     ):
         cluster = start_cluster(workers, scheduler_count=arguments.schedulers, step_delay_s=0.002)
-        tasks = build_tasks(arguments, seed, Path(directory))
+        tasks, output_sizes = build_tasks(arguments, seed, Path(directory))
         partition_count = choose_partition_count(len(tasks), arguments.schedulers, arguments.order == "groups")
         options = {"partition_count": partition_count}
         if arguments.appends:
@@ -99,7 +99,7 @@ def run_night(arguments, seed):
         for index in range(arguments.appends):
             cluster.loop.call_later(index * arguments.append_interval_s, cluster.sink.append_tasks, job)
         cluster.loop.call_later(arguments.appends * arguments.append_interval_s, cluster.sink.close_job, job)
-        busy_counts, release_times, peak_bytes = [], {}, 0
+        busy_counts, release_times, held_bytes = [], {}, [0]
         log_lengths = Counter()
         while job.is_running and len(busy_counts) * INTERVAL_S < arguments.until_s:
             cluster.run_for(INTERVAL_S)
@@ -110,8 +110,8 @@ def run_night(arguments, seed):
                         release_times[task] = len(busy_counts) * INTERVAL_S
                 log_lengths[partition] = len(log)
             if len(busy_counts) % 8 == 0:
-                held = (sizes.get(digest, 0) for each in cluster.list_workers() for digest in each.executor.blobs)
-                peak_bytes = max(peak_bytes, sum(held))
+                held = ({key[2:] for key in each.executor.holds} for each in cluster.list_workers())
+                held_bytes.append(sum(output_sizes[job.tasks[task].id] for keys in held for task, _ in keys))
     if arguments.verbose:
         print("releases", [release_times[task] for task in sorted(release_times, key=lambda each: each.id)][::5])
         print("busy slots by second", *np.add.reduceat(busy_counts, range(0, len(busy_counts), 4)) // 4)
@@ -121,7 +121,10 @@ def run_night(arguments, seed):
         "p99_work_s": np.searchsorted(np.cumsum(busy_counts), 0.99 * sum(busy_counts)) * INTERVAL_S,
         "p50_release_s": np.median(list(release_times.values()) or [np.inf]),
         "extra_percent": 100 * (sum_counter(job, "attempt_count") / len(tasks) - 1),
-        "peak_held_gb": peak_bytes / 1e9,
+        "peak_held_gb": max(held_bytes) / 1e9,
+        "mean_held_gb": mean(held_bytes) / 1e9,
+        "cut_gb": sum_counter(job, "cut_bytes") / 1e9,
+        "entries": sum(map(len, job.logs)),
         "source_gb": source.sent_bytes / 1e9,
         **totals,
     }
