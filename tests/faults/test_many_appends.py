@@ -2,6 +2,9 @@
 
 import shutil
 
+from forerun.client.reading.catalog import JobCatalog
+from forerun.client.reading.index import JobIndex
+from forerun.dashboard.job_view import read_details
 from forerun.sink.list_parts import list_append_parts, list_object_parts
 from tests.cluster.test_open_jobs import OpenJob, create_command
 from tests.faults.load import create_task
@@ -29,6 +32,9 @@ def test_new_owner_and_retry_load_only_the_appends_that_are_needed(open_cluster,
         assert client.retry(job.id)
         assert job.wait_until_idle().committed_count == APPEND_COUNT + 2
         assert cluster.get_scheduler_status("scheduler-0").partition_count <= len(["reference", "s2", "s5", "cohort"])
+        record, summaries = client._loop.run(client._sink.get_job(job.id))
+        index = JobIndex(client._sink, client._loop.run(JobCatalog.load(client._sink, record)))
+        assert client._loop.run(read_details(client._monitor, index, record, summaries)).levels.committed == [1, 7, 1]
         assert job.finish().recomputed_count == 0
         assert job.read_outputs() == {"cohort": b"40000\n"}
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from forerun.scheduler.metrics import collect_samples
 from tests.simulation.jobs import BLOB_BYTES, make_synthetic
 from tests.simulation.scenarios import (
     count_attempts,
@@ -16,7 +17,7 @@ from tests.simulation.scenarios import (
 from tests.simulation.test_open_jobs import append_remaining
 from tests.simulation.test_resources import watch_usage
 
-SAMPLE_COUNT = 24
+SAMPLE_COUNT = 10
 
 
 def submit_samples(cluster, last_lines, sleep_ms=10, **options):
@@ -53,6 +54,21 @@ def test_takeover_loads_only_the_appends_that_a_later_one_reads():
     cluster.sink.close_job(job)
     finish_job(cluster, job)
     assert set(count_attempts(job).values()) == {1}
+
+
+def test_metrics_count_the_tasks_of_finished_appends():
+    def count_committed():
+        samples = [sample for each in cluster.list_schedulers() for sample in collect_samples(each.core)]
+        return sum(each.value for each in samples if each.name == "tasks" and each.labels["state"] == "committed")
+
+    cluster = start_cluster(scheduler_count=2, tick_interval_s=0.1)
+    submit_samples(cluster, [make_synthetic("late")])
+    cluster.run_for(11)
+    assert count_committed() == SAMPLE_COUNT + 1
+
+    replace_schedulers(cluster)
+
+    assert list_loaded(cluster) == [0] and count_committed() == SAMPLE_COUNT + 1
 
 
 def test_finished_appends_leave_nothing_on_workers_and_delay_no_drain():

@@ -2,9 +2,11 @@
 
 from collections.abc import Iterable, Sequence
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.index import JobIndex
 from forerun.client.status.failures import select_failures
 from forerun.client.status.monitor import ClusterMonitor, NodeStatuses
@@ -45,6 +47,7 @@ async def read_details(
 ) -> JobDetails:
     nodes = NodeStatuses([], [])
     if job.state == "running":
+        await index.catalog.add_appends(job)
         level_count = max(manifest.level_count for manifest in index.catalog.manifests)
         nodes = await monitor.query_nodes(GetStatus(job.key, level_count=level_count))
     live = select_live_partitions(job, nodes.schedulers)
@@ -56,7 +59,21 @@ async def read_details(
     ]
     report = await monitor.create_progress_report(job, summaries, nodes)
     report.skipped_groups = await index.catalog.list_skipped_groups(summaries)
-    return JobDetails(report, job.run, _merge_levels(live.values()), rollbacks)
+    if levels := _merge_levels(live.values()):
+        levels = await _add_dormant_levels(levels, index.catalog, {*range(len(summaries))} - live.keys(), summaries)
+    return JobDetails(report, job.run, levels, rollbacks)
+
+
+async def _add_dormant_levels(
+    levels: LevelCounts, catalog: JobCatalog, unreported: set[int], summaries: Sequence[PartitionSummary]
+) -> LevelCounts:
+    """No scheduler counts the tasks of a finished append that it has not loaded."""
+    finished = [each for each in unreported if summaries[each].committed_count == len(catalog.get_task_range(each))]
+    if not finished:
+        return levels
+    bins = np.concatenate(await catalog.load_levels(finished)) // levels.levels_per_bin
+    counts = np.bincount(bins, minlength=len(levels.total))
+    return replace(levels, total=(counts + levels.total).tolist(), committed=(counts + levels.committed).tolist())
 
 
 def build_failure_page(failures: dict[int, Failure], text: str, cause: str, task_id: str, limit: int) -> FailurePage:

@@ -22,6 +22,7 @@ class GetStatus(Struct, tag=True):
     include_workers: bool = False
     level_count: int = 0  # The job's, to have its tasks counted by level. An append knows only its own.
     include_forecasts: bool = False
+    include_finished: bool = False  # The loaded partitions whose summaries are final. level_count implies it.
 
 
 class LevelCounts(Struct):

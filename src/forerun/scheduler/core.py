@@ -5,7 +5,7 @@ it has a partition, and otherwise every LIVENESS_INTERVAL_S while there are runn
 """
 
 import logging
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import count
 from math import inf
 
@@ -67,6 +67,7 @@ from forerun.placement.stragglers import Duplicator
 from forerun.placement.tables import Partition, PlacementTables
 from forerun.placement.waiting import SubqueueKey
 from forerun.scheduler.costs import CostExchange
+from forerun.scheduler.dormancy import Summaries
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.forecasts import ForecastCache
 from forerun.scheduler.handover import HandoverPlanner
@@ -440,8 +441,8 @@ class Scheduler:
     def end_claims(self, expected: list[Claim]) -> None:
         self._pending_claims.difference_update(each.key for each in expected)
 
-    def start_loads(self, claims: list[Claim], dormant_indices: Collection[int]) -> None:
-        self.partitions.start_loads(claims, dormant_indices)
+    def start_loads(self, claims: list[Claim], dormant: Summaries) -> None:
+        self.partitions.start_loads(claims, dormant)
         self._shares.record_change()
 
     def add_partition(self, partition: Partition) -> None:

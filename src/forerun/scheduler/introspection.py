@@ -55,7 +55,7 @@ def build_status(scheduler: Scheduler, request: GetStatus) -> SchedulerStatus:
     for partition in sorted(selected, key=lambda each: each.reactor.running_count):
         key = partition.reactor.key
         short_counts[key.job_key] += partition.reactor.short_executions.estimate_count(now) / EXECUTIONS_PER_TASK
-        if request.level_count or not is_summary_final(partition.reactor, now):
+        if request.include_finished or request.level_count or not is_summary_final(partition.reactor, now):
             reasons = list(dict.fromkeys(_list_wait_reasons(tables, partition)))
             if is_short_of_store_space(partition.reactor):
                 jobs = scheduler.partitions.assignments.jobs

@@ -22,7 +22,7 @@ from forerun.job.format.reuse import REUSE_PLAN_FORMAT, ReusePlan
 from forerun.partition.components import StoredPartition
 from forerun.partition.interfaces import Claim
 from forerun.partition.takeover.replay import collect_omitted_tasks
-from forerun.scheduler.dormancy import select_dormant_partitions
+from forerun.scheduler.dormancy import Summaries, select_dormant_partitions
 from forerun.scheduler.log_reading import read_entries
 from forerun.sink.client import SinkClient
 from forerun.sink.manifests import read_append_list
@@ -42,11 +42,11 @@ class PartitionReader:
         self._executor = executor
         self._shared_reads = OrderedDict[Hashable, asyncio.Task[Any]]()  # The least recently used first.
 
-    async def find_dormant(self, claims: list[Claim]) -> set[int]:
-        """Return the indices of the dormant partitions among the claims of one job."""
+    async def find_dormant(self, claims: list[Claim]) -> Summaries:
+        """Return the summaries of the dormant partitions among the claims of one job."""
         job, indices = claims[0].job, [each.partition for each in claims]
         appends, summaries = await asyncio.gather(self._read_append_list(job), self._sink.read_summaries(job, indices))
-        return set(select_dormant_partitions(appends, summaries))
+        return select_dormant_partitions(appends, summaries)
 
     async def read_partition(self, claim: Claim) -> StoredPartition:
         sink, job = self._sink, claim.job

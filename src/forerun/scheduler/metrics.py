@@ -4,20 +4,26 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import get_args
 
-from forerun.messages.status import GetStatus, WorkerState
+from forerun.messages.status import GetStatus, PartitionStatus, WorkerState
 from forerun.messages.worker import PartitionKey
 from forerun.metrics import Sample
 from forerun.scheduler.core import Scheduler
 from forerun.scheduler.introspection import build_status
 
 
+def _describe_dormant_partitions(scheduler: Scheduler) -> Iterator[PartitionStatus]:
+    for key, summary in scheduler.partitions.dormant_summaries.items():
+        epoch = scheduler.partitions.claims[key].ownership.epoch
+        yield PartitionStatus(*key, epoch, 0, 0, 0, 0, summary.committed_count, summary.counters, [], None)
+
+
 def collect_samples(scheduler: Scheduler) -> Iterator[Sample]:
-    status = build_status(scheduler, GetStatus(include_workers=True))
+    status = build_status(scheduler, GetStatus(include_workers=True, include_finished=True))
     yield Sample("stale_results_total", "Results refused as superseded.", status.stale_result_count)
     worker_counts = Counter(worker.state for worker in status.workers)
     for state in get_args(WorkerState):
         yield Sample("workers", "Connected workers.", worker_counts[state], {"state": state})
-    for partition in status.partitions:
+    for partition in *status.partitions, *_describe_dormant_partitions(scheduler):
         job = scheduler.partitions.claims[PartitionKey(partition.job_key, partition.partition)].job
         labels = {"job_id": job.id, "partition": str(partition.partition)}
         for state, count in (

@@ -13,7 +13,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice, zip_longest
 from math import inf
 
@@ -26,11 +26,12 @@ from forerun.partition.interfaces import Claim
 from forerun.partition.reactor import PartitionReactor
 from forerun.placement.replicas import ReplicaIndex
 from forerun.placement.tables import Partition, PlacementTables
+from forerun.scheduler.dormancy import Summaries
 from forerun.scheduler.effects import SchedulerEffects
 from forerun.scheduler.load_queue import LoadQueue
 from forerun.scheduler.routing import PartitionRouter, PeerOutbox
 from forerun.scheduler.takeover import AdoptionRunner, Takeover
-from forerun.sink.records import Assignment, Assignments, Ownership
+from forerun.sink.records import Assignment, Assignments, Ownership, PartitionSummary
 
 logger = logging.getLogger(__name__)
 
@@ -49,6 +50,7 @@ class OwnedPartitions:
         self.abandoned: dict[PartitionKey, Claim] = {}
         self.load_errors: dict[PartitionKey, str] = {}
         self.dormant_epochs: dict[int, dict[int, int]] = {}  # By job key, and then by partition.
+        self.dormant_summaries: dict[PartitionKey, PartitionSummary] = {}
         tables.limits.attach_job_check(self._has_all_executions)
         self._loads = LoadQueue()
         self._loaded_counts = Counter[int]()  # By job key: the active partitions and the takeovers.
@@ -66,7 +68,7 @@ class OwnedPartitions:
     @property
     def has_inactive_claims(self) -> bool:
         """Whether a partition is neither active nor dormant."""
-        return len(self.active) + sum(map(len, self.dormant_epochs.values())) < len(self.claims)
+        return len(self.active) + len(self.dormant_summaries) < len(self.claims)
 
     def _has_all_executions(self, job_key: int) -> bool:
         dormant, indices = self.dormant_epochs.get(job_key, ()), range(self._by_job[job_key].job.partition_count)
@@ -139,15 +141,16 @@ class OwnedPartitions:
 
     # Loads
 
-    def start_loads(self, claims: list[Claim], dormant_indices: Collection[int]) -> None:
+    def start_loads(self, claims: list[Claim], dormant: Summaries) -> None:
         """Load those of one job's claims that are not dormant."""
         job_key = claims[0].job.key
         for claim in filter(self.is_current, claims):
             self.load_errors.pop(claim.key, None)
-            if claim.partition in dormant_indices and claim.key not in self._subscriptions:
+            if claim.partition in dormant and claim.key not in self._subscriptions:
                 self.dormant_epochs.setdefault(job_key, {})[claim.partition] = claim.ownership.epoch
+                self.dormant_summaries[claim.key] = dormant[claim.partition]
             else:
-                self._loads.add_claim(claim, is_awaited=claim.partition in dormant_indices)
+                self._loads.add_claim(claim, is_awaited=claim.partition in dormant)
         self.announce_dormant([worker.name for worker in self._tables.registry.list_connected()], [job_key])
         self._start_due_loads()
 
@@ -179,11 +182,12 @@ class OwnedPartitions:
             held[:] = [each for each in held if each[0] != scheduler]
 
     def _remove_dormant(self, key: PartitionKey) -> bool:
-        epochs = self.dormant_epochs.get(key.job_key, {})
-        was_dormant = epochs.pop(key.partition, None) is not None
-        if was_dormant and not epochs:
+        if self.dormant_summaries.pop(key, None) is None:
+            return False
+        del self.dormant_epochs[key.job_key][key.partition]
+        if not self.dormant_epochs[key.job_key]:
             del self.dormant_epochs[key.job_key]
-        return was_dormant
+        return True
 
     def _start_due_loads(self) -> None:
         for claim in self._loads.start_loads():

@@ -348,7 +348,7 @@ class SchedulerServer:
             try:
                 return self._deliver_event(self._core.start_loads, claims, await self._reader.find_dormant(claims))
             except InvalidInputError:  # Each load reports it.
-                return self._deliver_event(self._core.start_loads, claims, ())
+                return self._deliver_event(self._core.start_loads, claims, {})
             except ForerunError as error:
                 if partitions.is_current(claims[0]):
                     partitions.record_load_error(claims[0], str(error))

@@ -17,7 +17,14 @@ from forerun.client.reading.names import PartitionNameIndex
 from forerun.errors import InvalidInputError
 from forerun.job.arrays import Array, compute_offsets, extend_array
 from forerun.job.compile.steps import derive_stored_steps
-from forerun.job.format.codec import GRAPH_FORMAT, decode_graph, decode_manifest, decode_names, unpack_column
+from forerun.job.format.codec import (
+    GRAPH_FORMAT,
+    decode_graph,
+    decode_job_levels,
+    decode_manifest,
+    decode_names,
+    unpack_column,
+)
 from forerun.job.format.graph import COMMAND_FLAG, PartitionGraph, PartitionNames
 from forerun.job.format.input_rules import DEFAULT_RULES, InputRules
 from forerun.job.format.manifest import JobManifest
@@ -87,6 +94,7 @@ class JobCatalog:
         self._name_indexes: dict[int, PartitionNameIndex] = {}
         self._inputs: dict[int, PartitionInputs] = {}
         self._step_names: dict[int, NDArray[np.object_]] = {}
+        self._levels: dict[int, NDArray[np.int32]] = {}
 
     @classmethod
     async def load(cls, sink: SinkClient, job: JobRecord) -> Self:
@@ -187,6 +195,13 @@ class JobCatalog:
 
     async def read_graph(self, partition: int) -> PartitionGraph:
         return decode_graph(await self._sink.read_blob(self._manifest.graph_digests[partition]))
+
+    async def load_levels(self, partitions: list[int]) -> list[NDArray[np.int32]]:
+        """Return the level of each task of each partition."""
+        missing = [each for each in partitions if each not in self._levels]
+        blobs = await self._sink.read_blobs([self._manifest.graph_digests[each] for each in missing])
+        self._levels.update(zip(missing, (decode_job_levels([blob]) for blob in blobs), strict=True))
+        return [self._levels[each] for each in partitions]
 
     async def load_inputs(self, partition: int) -> PartitionInputs:
         if partition not in self._inputs:
