@@ -24,3 +24,20 @@ def test_scheduler_that_has_just_lost_a_partition_declines_offers():
     planner.record_progress({KEYS[0]: 1000}, 10)
     assert not planner.accept_offer(11)
     assert planner.accept_offer(15)
+
+
+@pytest.mark.parametrize(
+    ("own_keys", "peer_keys", "expected_key"),
+    [
+        ([(2, 0), (1, 0), (1, 1), (1, 2)], [(1, 3)], (1, 0)),
+        ([(1, 0), (1, 1)], [(1, 3)], None),
+        ([(1, 0), (2, 0), (3, 0)], [(4, 0)], None),
+        ([(1, 0), (1, 1), (1, 2)], [(1, 3), (2, 0)], None),
+    ],
+)
+def test_partition_moves_to_a_peer_with_two_fewer_of_its_job_and_in_total(own_keys, peer_keys, expected_key):
+    planner, moves = HandoverPlanner(), []
+    for now in range(12):
+        planner.record_progress({PartitionKey(*key): 3000 for key in own_keys}, now)
+        moves.append(planner.plan_move({"peer": {PartitionKey(*key): 1000 for key in peer_keys}}, now))
+    assert [move for move in moves if move] == [("peer", expected_key)] * bool(expected_key)
