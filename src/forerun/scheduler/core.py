@@ -87,6 +87,7 @@ logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.02
 PEER_PING_INTERVAL_S = 2.0
+PARTITIONS_PER_CHECK = 256  # With more, only every second, third... liveness check visits the active partitions.
 MAX_HEARTBEAT_AGE_S = 5.0  # After this long without the stores, a job that seems ended may have been retried.
 
 
@@ -121,6 +122,7 @@ class Scheduler:
         self._pending_claims: set[PartitionKey] = set()
         self._sink_writer = SinkWriter(active)
         self._next_check_at = 0.0
+        self._check_count = 0  # Since the last one that visited every partition.
         self._next_ping_at = 0.0
         self._heartbeat_at = -inf
         self._has_ticked = False
@@ -513,10 +515,14 @@ class Scheduler:
         self._has_ticked = True
         if is_check_due := now >= self._next_check_at:
             self._next_check_at = now + LIVENESS_INTERVAL_S
-            self._costs.exchange_samples(self.tables.registry.workers.values(), now)
+            self._check_count += 1
+            if is_exchange_due := self._check_count * PARTITIONS_PER_CHECK >= len(self._active):
+                interval_s, self._check_count = self._check_count * LIVENESS_INTERVAL_S, 0
+                self._costs.exchange_samples(self.tables.registry.workers.values(), interval_s, now)
             self._check_workers(now)
-            self._exchange_progress(now)
-            self._tool_shortages.check_partitions([each.reactor for each in self._active.values()], now)
+            if is_exchange_due:
+                self._exchange_progress(now)
+                self._tool_shortages.check_partitions([each.reactor for each in self._active.values()], now)
         if now >= self._next_ping_at:
             self._next_ping_at = now + PEER_PING_INTERVAL_S
             self._peers.broadcast_message(Ping(now))

@@ -9,7 +9,7 @@ from forerun.costs.table import CostTable
 from forerun.messages.peer import StepCosts
 from forerun.messages.worker import PartitionKey
 from forerun.partition.reactor import PartitionReactor
-from forerun.placement.registry import BUSY_PING_CHECKS, LIVENESS_INTERVAL_S, Worker
+from forerun.placement.registry import BUSY_PING_CHECKS, Worker
 from forerun.placement.tables import Partition
 from forerun.scheduler.routing import PeerOutbox
 from forerun.sink.records import Assignments, JobRecord
@@ -40,10 +40,10 @@ class CostExchange:
         if message.partition_key not in self._partitions:
             self._tables[job_key].set_samples(partition, decode_samples(message.samples))
 
-    def exchange_samples(self, workers: Iterable[Worker], now: float) -> None:
-        """Call every LIVENESS_INTERVAL_S."""
+    def exchange_samples(self, workers: Iterable[Worker], interval_s: float, now: float) -> None:
+        """interval_s is the nominal time since the previous call."""
         answering = (each for each in workers if each.is_responsive and each.silent_checks <= BUSY_PING_CHECKS)
-        slot_s = LIVENESS_INTERVAL_S * sum(worker.size.slots for worker in answering)
+        slot_s = interval_s * sum(worker.size.slots for worker in answering)
         previous, self._sent = self._sent, {}
         self._exchange_count, stride = self._exchange_count + 1, ceil(len(self._partitions) / MAX_REFRESHED_COUNT)
         for index, (key, (reactor, _)) in enumerate(self._partitions.items(), self._exchange_count):
