@@ -95,3 +95,21 @@ def test_pin_outlives_its_scheduler_and_a_retry(lines, tmp_path):
     assert len(failures := job.get_failures()) == SAMPLE_COUNT - 1
     assert all("reference has changed" in str(each) for each in failures.values())
     assert sha256(b"REFERENCE").digest() not in list_logged_digests(job)
+
+
+def test_edit_that_one_worker_has_found_waits_for_a_second_failure_domain(lines, tmp_path):
+    cluster = start_cluster()
+    finish_job(cluster, first := cluster.submit_job(lines))
+    (tmp_path / "s0").write_text("S0")
+    os.utime(tmp_path / "s0", (0, 1))
+    submit_with_reuse(cluster, second := Job(lines), [first], cached_fraction=0)
+    cluster.run_until(lambda: cluster.counts["hashes of sources"])
+    for name in (absent_names := list(cluster.worker_options)[1:]):
+        cluster.kill_node(name)
+    cluster.run_for(10)
+    for name in absent_names:
+        cluster.restart_node(name, keeps_cache=True)
+
+    finish_job(cluster, second)
+
+    assert sha256(b"S0").digest() in list_logged_digests(second)

@@ -83,7 +83,7 @@ class ExecutionTable:
         site = self.find_site(attempt, role != AUDIT)
         if site is None and attempt.held_error_sites:
             site = attempt.held_error_sites.get(PRIMARY if role == AUDIT else AUDIT)
-        return site.domain if site else ""
+        return site.domain if site else attempt.excluded_domain
 
     # Waiting and assignment
 

@@ -54,6 +54,8 @@ class SourceRehasher:
             return self._remove_execution(attempt)
         if len(findings) >= MAX_COMMAND_MISMATCHES:
             return self._parts.failures.fail_attempt(attempt, DIFFERING_READS_MESSAGE)
+        if any(each == digests for _, each in findings):  # Further reads in that domain would confirm nothing.
+            self._parts.attempts.exclude_domain(attempt, site.domain)
         findings.append((site, digests))
         self._parts.attempts.get_history(attempt.vertex).add_note(attempt.id, [site], "found its sources changed")
         self._parts.attempts.update_requirements(attempt)

@@ -84,6 +84,7 @@ class Attempt(Struct, gc=False, eq=False):
     original_number: int = 0  # The attempt's number in that job.
     held_error_sites: dict[int, Site] | None = None  # By role. Placement treats a held error like a result.
     is_logged: bool = False  # As a revocable row.
+    excluded_domain: str = ""  # With the role HASH: the failure domain whose finding another one must confirm.
 
     @property
     def source_digests(self) -> tuple[bytes, ...]:
@@ -183,6 +184,9 @@ class AttemptTable:
 
     def set_held_error_sites(self, attempt: Attempt, sites: dict[int, Site] | None) -> None:
         attempt.held_error_sites = sites
+
+    def exclude_domain(self, attempt: Attempt, domain: str) -> None:
+        attempt.excluded_domain = domain
 
     def update_requirements(self, attempt: Attempt) -> None:
         """Apply the task's history to the attempt's later executions."""
