@@ -19,7 +19,7 @@ from forerun.sink.protocol import MAX_WORKER_RECORD_BYTES, SEGMENT_LENGTH, JobIm
 from forerun.sink.records import Action, Assignment, JobRecord, JobState, Ownership, PartitionSummary, PinSet, TreePin
 from forerun.store import tables
 from forerun.store.ordering.table import RecordReader, Transaction
-from forerun.store.tables import LogState, format_entry_key, format_job_key, format_log_key
+from forerun.store.tables import JobOwners, LogState, format_entry_key, format_job_key, format_log_key
 from forerun.store.tool_pins import (
     FilePins,
     adopt_pin_upload,
@@ -135,7 +135,7 @@ class CloseJob(Struct, tag=True):
         if (current := tables.get_assignment(transaction, self.job.key)) and current.job.is_open:
             put_assignment(transaction, current := replace(current, job=replace(current.job, is_open=False)))
             if current.job.state == "running":
-                _end_settled_job(transaction, current)
+                _end_settled_job(transaction, current.job)
         return _get_job(transaction, self.job.key)
 
 
@@ -211,7 +211,7 @@ class RetryJob(Struct, tag=True):
             job = replace(job, repinned_run=job.run, repinned_partition_count=job.partition_count)
             current = Assignment(job, current.owners)
         put_assignment(transaction, current := replace(current, job=job, owners=_clear_owners(current.owners)))
-        _end_settled_job(transaction, current)  # It may have no task.
+        _end_settled_job(transaction, current.job)  # It may have no task.
         return _get_job(transaction, job.key)
 
 
@@ -354,12 +354,12 @@ class AppendEntry(Struct, tag=True):
             transaction, current.job, self.partition, LogState(log.length + 1, log.sealed_length, self.summary)
         )
         if self.summary.settled and not log.summary.settled:
-            _end_settled_job(transaction, current, self.partition)
+            _end_settled_job(transaction, current.job, self.partition)
         return True
 
-    def check_fences(self, records: RecordReader) -> tuple[Assignment, LogState]:
+    def check_fences(self, records: RecordReader) -> tuple[JobOwners, LogState]:
         """Raise FencedError unless log_index is taken already, or this writer may append it."""
-        if (current := tables.get_assignment(records, self.job.key)) is None:
+        if (current := tables.get_job_owners(records, self.job.key)) is None:
             raise self.create_error("the job was deleted")
         check_partition(current.job, self.partition)
         log = tables.get_log_state(records, self.job.key, self.partition)
@@ -370,11 +370,11 @@ class AppendEntry(Struct, tag=True):
             raise self.create_error("the log is shorter")
         return current, log
 
-    def check_writer(self, current: Assignment) -> None:
+    def check_writer(self, current: JobOwners) -> None:
         """Raise FencedError if the writer's run has ended or it has lost the partition."""
         if (current.job.run, current.job.state) != (self.job.run, "running"):
             raise self.create_error(f"run {self.job.run} has ended; run {current.job.run} is {current.job.state}")
-        if current.owners[self.partition] != self.ownership or self.ownership.scheduler is None:
+        if current.decode_owner(self.partition) != self.ownership or self.ownership.scheduler is None:
             owner = self.ownership
             raise self.create_error(f"{owner.scheduler} does not own the partition in epoch {owner.epoch}")
 
@@ -500,14 +500,14 @@ def _has_open_failure(records: RecordReader, job: JobRecord) -> bool:
     return is_open and any(log.summary.failed_count for log in tables.list_log_states(records, job))
 
 
-def _end_settled_job(transaction: Transaction, assignment: Assignment, origin: int = 0) -> None:
+def _end_settled_job(transaction: Transaction, job: JobRecord, origin: int = 0) -> None:
     """Search outwards from the partition origin, so that n partitions settle in O(n log n) reads, in any order."""
-    job = assignment.job
     pairs = zip_longest(range(origin, job.partition_count), reversed(range(origin)))
     logs = (tables.get_log_state(transaction, job.key, each) for pair in pairs for each in pair if each is not None)
     if not job.is_open and all(log.summary.settled for log in logs):
         summaries = [each.summary for each in tables.list_log_states(transaction, job)]
         has_failed = any(summary.failed_count or summary.blocked_count for summary in summaries)
+        assignment = transaction.require_record(tables.JOBS, format_job_key(job.key))
         _end_job(transaction, assignment, "failed" if has_failed else "succeeded")
 
 

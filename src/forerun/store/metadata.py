@@ -129,7 +129,7 @@ class JobReader:
     ) -> tuple[dict[int, list[LogEntry]], dict[int, int]]:
         """Return at most max_count entries from start_indices on, and the lengths of those logs."""
         records = await self._read_records()
-        if (current := tables.get_assignment(records, job.key)) is None:
+        if (current := tables.get_job_owners(records, job.key)) is None:
             raise UnknownJobError(f"job {job.id!r} was deleted")
         if reads_all:
             start_indices = dict.fromkeys(range(current.job.partition_count), 0) | dict(start_indices)

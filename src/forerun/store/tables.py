@@ -2,10 +2,10 @@
 
 from typing import Any
 
-from msgspec import Struct, field
+from msgspec import Raw, Struct, field, msgpack
 
 from forerun.sink.protocol import LogEntry, Segment
-from forerun.sink.records import Action, Assignment, JobRecord, PartitionSummary
+from forerun.sink.records import Action, Assignment, JobRecord, Ownership, PartitionSummary
 from forerun.store.ordering.table import RecordReader, Table
 
 
@@ -17,10 +17,21 @@ class LogState(Struct, frozen=True, array_like=True):
     summary: PartitionSummary = field(default_factory=PartitionSummary)
 
 
+class JobOwners(Struct, frozen=True):
+    """The part of an Assignment that a request for one partition reads. A job may have thousands of owners and pins."""
+
+    job: JobRecord
+    owners: list[Raw]
+
+    def decode_owner(self, partition: int) -> Ownership:
+        return msgpack.decode(self.owners[partition], type=Ownership)
+
+
 JOB_KEYS = Table("job-keys", int)  # By job id.
 JOB_DELETIONS = Table("job-deletions", int)  # Likewise: the revision at which a job with that id was last deleted.
 # By format_job_key.
 JOBS = Table("jobs", Assignment)
+_JOB_OWNERS = Table(JOBS.name, JobOwners)  # Only for reads.
 RUNNING_JOBS = Table("running-jobs", bool)
 RESUMABLE_JOBS = Table("resumable-jobs", bool)
 TOMBSTONES = Table("tombstones", JobRecord)
@@ -78,6 +89,10 @@ def get_counter(records: RecordReader, name: str) -> int:
 
 def get_assignment(records: RecordReader, job_key: int) -> Assignment | None:
     return records.get_record(JOBS, format_job_key(job_key))
+
+
+def get_job_owners(records: RecordReader, job_key: int) -> JobOwners | None:
+    return records.get_record(_JOB_OWNERS, format_job_key(job_key))
 
 
 def find_assignment(records: RecordReader, job_id: str) -> Assignment | None:
