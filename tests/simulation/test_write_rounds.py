@@ -42,7 +42,26 @@ def test_schedulers_share_one_rate_of_requests(monkeypatch, method_name):
     finish_job(cluster, job)
 
 
-def test_awaited_writes_wait_for_no_round(monkeypatch):
+@pytest.mark.parametrize("method_name", ["append_batch", "copy_to_sink"])
+def test_exports_join_the_rounds_if_audits_take_much_longer(monkeypatch, method_name):
+    cluster = start_cluster(make_workers(4, slots=4), scheduler_count=SCHEDULER_COUNT, tick_interval_s=0.05)
+    calls = record_calls(cluster, monkeypatch, method_name)
+    lines = [
+        make_synthetic(f"part-{index}", [], 1, output_bytes=SMALL_BYTES, audit_delay_ms=5000 + index // 8 * 100)
+        for index in range(50 * SCHEDULER_COUNT)
+    ]
+    lines.append(make_synthetic("cohort", [line["id"] for line in lines]))
+    partitions = [index % SCHEDULER_COUNT for index in range(len(lines))]
+    job = cluster.submit_job(lines, partition_count=SCHEDULER_COUNT, partitions=partitions)
+    cluster.run_for(6.5)
+    calls.clear()
+    cluster.run_for(3)
+
+    assert sink_writes.ROUNDS_PER_S < len(calls) <= 3 * sink_writes.ROUNDS_PER_S + SCHEDULER_COUNT
+    finish_job(cluster, job)
+
+
+def test_awaited_writes_wait_for_no_round_that_is_longer_than_their_audits(monkeypatch):
     monkeypatch.setattr(sink_writes, "ROUNDS_PER_S", 0.001)
     cluster = start_cluster(scheduler_count=2)
     lines = [

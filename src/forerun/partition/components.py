@@ -83,7 +83,7 @@ class Components:
         self.redo_costs = redo_costs = RedoCosts(log, claim.job.submitted_at, tasks, attempts, outputs, costs)
         table = CheckpointTable(claim, log, tasks, outputs, statistics, instructions)
         self.exposures = exposures = ExposureEstimator(tasks)
-        segments = SegmentTable(graph, tasks)
+        self.segments = segments = SegmentTable(graph, tasks)
         self.queue = queue = ReadyQueue(graph, tasks, exposures, costs, segments, claim.job.speculation)
         self.exports = exports = Exports(graph, tasks, outputs, exposures, replicas, instructions)
         self.imports = imports = Imports(

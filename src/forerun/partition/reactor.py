@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Container, Hashable, Iterator, Sequence
 from itertools import compress
+from math import inf
 from typing import Any
 
 import numpy as np
@@ -456,8 +457,15 @@ class PartitionReactor:
         queue = self.parts.queue
         return self.parts.commits.is_entry_due(now, queue.estimates.turnaround_s, queue.ready_count > 0)
 
-    def is_entry_deferrable(self) -> bool:
-        return self.parts.commits.is_entry_deferrable(self.parts.queue.ready_count > 0)
+    def is_entry_deferrable(self, delay_s: float) -> bool:
+        return self.parts.commits.is_entry_deferrable(
+            self.parts.queue.ready_count > 0, self._may_defer_awaited(delay_s)
+        )
+
+    def _may_defer_awaited(self, delay_s: float) -> bool:
+        """Return whether delaying each awaited commit of a path by delay_s adds less than one audit's turnaround."""
+        turnaround_s = self.parts.queue.estimates.turnaround_s
+        return delay_s <= turnaround_s and delay_s * self.parts.segments.awaited_level_count <= turnaround_s
 
     def append_entry(self, now: float) -> None:
         self.parts.commits.append_entry(now)
@@ -467,8 +475,9 @@ class PartitionReactor:
         self.parts.rollbacks.forget_successes((vertices + self.parts.tasks.first_task).data)
         self.parts.imports.send_consumed()
 
-    def start_copy_batches(self) -> None:
-        self.parts.planner.advance_commits(self._instructions.get_time())
+    def start_copy_batches(self, delay_s: float = inf) -> None:
+        """A deferred copy waits for start_deferred_copies, for at most delay_s."""
+        self.parts.planner.advance_commits(self._instructions.get_time(), self._may_defer_awaited(delay_s))
         self.parts.recovery.sink_checks.start_batch()
 
     @property

@@ -1,6 +1,6 @@
 """Decides when a scheduler's partitions append their entries and copy their small outputs to the stores.
 
-Every store pays for every request, whatever it holds. A write that nothing waits for is therefore *deferred* to the
+Every store pays for every request, whatever it holds. A write that is not urgent is therefore *deferred* to the
 scheduler's next *round*, in which all of its partitions write together. The cluster's schedulers share ROUNDS_PER_S, so
 the rate of requests does not grow with their number. Their rounds begin at the same wall time, so that the requests
 share the stores' lookups, flushes and etcd entries. journal/write-rounds.md has the measurements.
@@ -81,11 +81,11 @@ class SinkWriter:
 
     def start_writes(self, changed: list[PartitionReactor], now: float, wall_time: float) -> None:
         for reactor in changed:
-            reactor.start_copy_batches()
+            reactor.start_copy_batches(self._interval_s)
             if reactor.has_deferred_copies:
                 self._deferred_copies.add_key(reactor.key)
             if reactor.key not in self._queue.keys and reactor.is_entry_due(now):
-                if reactor.is_entry_deferrable():
+                if reactor.is_entry_deferrable(self._interval_s):
                     self._deferred_entries.add_key(reactor.key)
                 else:
                     self._deferred_entries.remove_key(reactor.key)

@@ -187,12 +187,12 @@ class CommitPipeline:
             is_full = False
         return is_full or now >= self.appended_at + linger_s
 
-    def is_entry_deferrable(self, has_ready_tasks: bool) -> bool:
-        """Return whether a due entry delays no task, no other partition and not the end of the job."""
-        if self._is_urgent or self._failures or self._omissions.unlogged or self.rows.has_exports:
+    def is_entry_deferrable(self, has_ready_tasks: bool, may_defer_awaited: bool) -> bool:
+        """Return whether a due entry can wait for a round. Without live tasks, the end of the job may wait for it."""
+        if self._is_urgent or self._failures or self._omissions.unlogged or not self._tasks.live_count:
             return False
-        is_full = len(self.rows.committing) >= MAX_BATCH_TASKS
-        return bool(self._tasks.live_count) and not is_full and (has_ready_tasks or not self._superseded)
+        is_awaited = self.rows.has_exports or (self._superseded and not has_ready_tasks)
+        return (may_defer_awaited or not is_awaited) and len(self.rows.committing) < MAX_BATCH_TASKS
 
     def append_entry(self, now: float) -> None:
         self.appended_at = now

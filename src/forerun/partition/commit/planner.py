@@ -161,11 +161,12 @@ class CommitPlanner:
         if (segment := self._segments.pop(number, None)) and segment.attempts:
             self._pending.add_commit(list(segment.attempts.values()))
 
-    def advance_commits(self, now: float) -> None:
+    def advance_commits(self, now: float, may_defer_awaited: bool = False) -> None:
         """Call this after every batch of events, once the partition has adopted its attempts."""
         if self._revocable or self._copier.requested:
             self._force_due_roots(now)
-            self._copier.start_batches(may_defer=self._tasks.live_count > 0 and not self._awaited_roots)
+            is_awaited = bool(self._awaited_roots) and not may_defer_awaited
+            self._copier.start_batches(may_defer=self._tasks.live_count > 0 and not is_awaited)
         for vertex in self._copier.take_copied():
             if vertex in self._pending.by_vertex:
                 self._pending.record_copy(vertex, now)

@@ -67,6 +67,13 @@ class SegmentTable:
         is_awaited[producers[flags[consumers] & NETWORK_FLAG > 0]] = True
         return is_awaited.tobytes()
 
+    @cached_property
+    def awaited_level_count(self) -> int:
+        """The levels that have remote inputs or awaited tasks: at most how many commits one path waits for in turn."""
+        is_awaited = self._is_exported | (self._get_flags() & (HUB_FLAG | NETWORK_FLAG) > 0)
+        task_count = self._tasks.task_count
+        return len(np.union1d(self._levels[:task_count][is_awaited], self._levels[task_count:]))
+
     def list_shared_edges(self) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
         """Return the producers and consumers of the commands' outputs that several tasks of one segment alone read."""
         is_shared = (self._get_flags() & COMMAND_FLAG > 0) & (np.diff(self._tasks.consumer_offsets) > 1)[
