@@ -82,13 +82,15 @@ async def test_append_and_close_outlast_stalled_disks_of_a_majority(tmp_path, ca
             calls = asyncio.gather(
                 asyncio.to_thread(client.submit, append_path, append="appended"),
                 asyncio.to_thread(client.close_job, "closed"),
+                asyncio.to_thread(client.submit, first_path, job_id="new"),
             )
-            await wait_until(lambda: calls.done() or caplog.text.count("retrying after a failure: no majority") >= 2)
+            await wait_until(lambda: calls.done() or caplog.text.count("retrying after a failure: no majority") >= 3)
             for name in "store-0", "store-1":
                 stall_paths[name].unlink()
             await calls
         assert (await cluster.client.get_job("appended"))[0].task_count == 2
         assert not (await cluster.client.get_job("closed"))[0].is_open
+        assert (await cluster.client.get_job("new"))[0].task_count == 1
 
 
 @run_async

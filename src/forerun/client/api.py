@@ -24,7 +24,7 @@ from forerun.client.reading.catalog import JobCatalog
 from forerun.client.reading.commits import iterate_commits
 from forerun.client.reading.index import JobIndex
 from forerun.client.reading.listings import follow_file_sets, read_file_sets
-from forerun.client.retry import repeat_while_stores_reply, retry_while_stores_reply
+from forerun.client.retry import repeat_while_disks_stall, repeat_while_stores_reply, retry_while_stores_reply
 from forerun.client.reuse.preview import ReusePreview
 from forerun.client.status.cluster import ClusterStatus
 from forerun.client.status.explain import Explanation, explain_task
@@ -196,20 +196,24 @@ class Client:
             raise InvalidInputError(
                 f"priority must be an integer from {-MAX_PRIORITY:,} to {MAX_PRIORITY:,}; found {priority!r}"
             )
+
+        def repeat(function: Callable[[], T]) -> T:
+            return repeat_while_disks_stall(self._loop, self._sink, function)
+
         with ExitStack() as stack:
-            is_new = reuse and not self._loop.run(self._sink.find_job(job_id))
-            sources = self._prepare_reuse(reuse) if is_new else []
+            is_new = reuse and not repeat(lambda: self._loop.run(self._sink.find_job(job_id)))
+            sources = repeat(lambda: self._prepare_reuse(reuse)) if is_new else []
             prepared, upload_key = self._prepare_submission(job, job_id, order, not reuse, stack, open)
             started_at, compiled = time.time() - prepared.compile_s, prepared.compiled
             if compiled.relink or compiled.manifest.is_open != open:
                 raise InvalidInputError(f"the job was not prepared for a first submission with open={open}")
-            self._check_requirements(compiled)
+            repeat(lambda: self._check_requirements(compiled))
             if sources:
-                compiled, preview = self._plan_reuse(prepared, sources)
+                compiled, preview = repeat(lambda: self._plan_reuse(prepared, sources))
                 if on_preview:
                     on_preview(preview)
-            submission = self._sink.submit_job(job_id, compiled, speculation, started_at, priority, upload_key)
-            record = self._loop.run(submission)
+            arguments = job_id, compiled, speculation, started_at, priority, upload_key
+            record = repeat(lambda: self._loop.run(self._sink.submit_job(*arguments)))
         prefix = f"the submission changed nothing: job {job_id!r} already exists"
         if record.speculation != speculation:
             warnings.warn(f"{prefix}, with speculation {'on' if record.speculation else 'off'}", stacklevel=2)

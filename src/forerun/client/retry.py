@@ -1,4 +1,4 @@
-"""Lets a client that waits for a job, or appends to it, outlast an outage of the stores."""
+"""Lets a client that submits a job, appends to it or waits for it outlast an outage of the stores."""
 
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -8,6 +8,8 @@ from forerun.client.loop_thread import LoopThread
 from forerun.errors import BlobUnavailableError, ClusterUnavailableError
 from forerun.sink.client import SinkClient
 from forerun.sink.pool import OutageTimer, is_transient, retry_operation
+from forerun.sink.protocol import HasDiskStalled
+from forerun.sink.quorum import compute_majority
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -46,15 +48,34 @@ def repeat_while_stores_reply(
     loop: LoopThread, sink: SinkClient, function: Callable[[*Arguments], T], *arguments: *Arguments
 ) -> T:
     """Like retry_while_stores_reply, for a blocking function, which may have its own connections to the stores."""
+
+    def has_reachable_store() -> bool:
+        return any(each.state != "unreachable" for each in loop.run(sink.get_store_statuses()))
+
+    return _repeat_during_outage(has_reachable_store, lambda: function(*arguments))
+
+
+def repeat_while_disks_stall(loop: LoopThread, sink: SinkClient, function: Callable[[], T]) -> T:
+    """Like repeat_while_stores_reply, but only while a majority replies, and stalled disks keep it from serving.
+
+    Another program's writeback ends by itself. Any other outage is reported after its first timeout.
+    """
+
+    def is_majority_stalled() -> bool:
+        replies = loop.run(sink.call_stores(HasDiskStalled(), bool))
+        return len(replies) >= compute_majority(len(sink.config.stores)) > replies.count(False)
+
+    return _repeat_during_outage(is_majority_stalled, function)
+
+
+def _repeat_during_outage(may_end: Callable[[], bool], function: Callable[[], T]) -> T:
     timer = OutageTimer()
     while True:
         try:
-            return function(*arguments)
+            return function()
         except ClusterUnavailableError as error:
             is_loss = isinstance(error, BlobUnavailableError) and error.is_confirmed
-            if is_loss or timer.record_failure(error) >= MAX_OUTAGE_S:
-                raise
-            if all(each.state == "unreachable" for each in loop.run(sink.get_store_statuses())):
+            if is_loss or timer.record_failure(error) >= MAX_OUTAGE_S or not may_end():
                 raise
         time.sleep(RETRY_INTERVAL_S)
 

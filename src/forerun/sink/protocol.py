@@ -43,6 +43,10 @@ class GetStoreStatus(Struct, tag=True):
     """Answered by StoreStatus."""
 
 
+class HasDiskStalled(Struct, tag=True):
+    """Answered by whether the disk of the store's records is stalled, or has just been."""
+
+
 class GetStoreTime(Struct, tag=True):
     """Answered by the store's Unix time."""
 

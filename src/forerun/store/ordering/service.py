@@ -8,9 +8,11 @@ from typing import NoReturn
 from forerun.config import ClusterConfig, EtcdCredentials, NodeConfig
 from forerun.errors import ClusterUnavailableError
 from forerun.metrics import Sample
+from forerun.net.access import READERS
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.sink.pool import StorePool
+from forerun.sink.protocol import HasDiskStalled
 from forerun.store.etcd.client import EtcdClient, EtcdError, EtcdStatus
 from forerun.store.etcd.process import EtcdLauncher, EtcdProgram
 from forerun.store.ordering import protocol
@@ -119,6 +121,7 @@ class OrderingService:
         register(protocol.AdmitMember, lambda each: membership.admit_member(each.name, each.process_id), stores)
         register(protocol.PromoteMember, lambda request: membership.promote_member(request.member_id), stores)
         register(protocol.YieldLeadership, lambda _: membership.yield_leadership(), stores)
+        register(HasDiskStalled, lambda _: self._watchdog.has_recent_stall(), READERS)
 
     def _take_snapshot(self, generation: int | None) -> Snapshot:
         return self._planner.get_stopped_snapshot() if generation is None else self.records.take_snapshot(generation)
