@@ -160,7 +160,10 @@ The load was 40 to 190, so these are CPU seconds. The blobs and the content dige
 | Copy scattered rows of one length as single numpy items, instead of slices or masked windows | Gathering a partition's specs, which held the GIL: 63 ms to 17 ms, or 1.5 s for the job. Shuffled rows of 40 bytes: 11.4 ms to 5.8 ms |
 | Cache the parsed `outputs`, and skip the search for a command's last field | 12.9 µs to 11.3 µs for each command, within the noise |
 
-The parsers' 22 core-seconds and the lookups' 25 take 6 s on 8 cores, and about 4 s stay serial, the upload included. What did not help, or was left:
+A quarter of the job on 8 shared cores, at a load of 55, compiled in 4.8, 4.7, 6.5 and 6.7 s, against 6.4, 6.3, 7.2 and 6.6 s in alternated runs. At a load of 100, one `forerun submit` of the whole job
+took 30 s against 24 s, with 62 CPU seconds against 67: the thread that reads the file then waits for a core, and now competes with the lookups too.
+
+On 8 idle cores, the parsers' 22 core-seconds and the lookups' 25 need 6 s, importing botocore stalls the reading for 1 s, and about 4 s stay serial, the upload included. What did not help, or was left:
 
 - Pausing the garbage collector did not shorten the resolution of files.
 - Asking for the core count at every chunk read the cgroup's files 700 times. That mistake of the first version took a twentieth of the reading thread's samples.

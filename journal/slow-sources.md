@@ -55,6 +55,9 @@ The whole simulated night with its doomed attempt takes 498.8 s instead of 502.5
 | 45; 160; 7 | 37.3 s | 66.4 s | 41.5 s |
 | 1,000; 60; 5 | 0.5 s | 16.4 s | 15.9 s |
 
+With all rules, seeds 1, 2 and 5 took 25.7, 24.5 and 16.5 s against 32.0, 31.9 and 17.8 s. Two workers of 16 slots, with 160 samples at 100 MB/s, took 24.5 s against 34.9 s.
+`panel --samples 32 --compression 100` on 8 slots, with local reads and correct ledgers, took 74.9 and 90.2 s against 74.8 and 90.9 s. `lab` and `nightly` have no sources, so no rule applies to them.
+
 ## Other shapes
 
 Simulated seconds, one run each. A chain has five steps, of which the first downloads.
