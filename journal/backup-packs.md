@@ -55,7 +55,7 @@ measured once just before. It varied from 4.1 to 7.0 s for the same bytes, so th
 | Comparing ended jobs concurrently | 30 unchanged jobs in 0.5 s instead of 0.6, which is within the noise. It is meant for thousands. |
 
 The first night takes 2 to 3 times its limit, and took 1.3 to 1.9 times in a quieter minute with 100,000 blobs. The client then used 31 µs of CPU for each blob and was busy throughout, so its one event loop is the next limit.
-It hashes each byte four times, and once more for `Content-MD5`.
+It hashes each byte five times, and once more for `Content-MD5`.
 
 A later night reads back as many bytes as it adds, which alone makes 1.5 times the limit. The second took 1.6 times the first. The 30th of the small series took 2.2 times, at 1.3 times the CPU time. The 29 skipped jobs explain at most 0.5 s of that,
 and the rest was not traced. These runs set the least reread to 0, because their nights are far below 8 GiB. With the default, such nights would reread up to 8 GiB each. No run had 37,000 objects or 30 full nights.
