@@ -12,6 +12,8 @@ MAX_HORIZON_S = 0.4  # The horizon grows to this while at least as much work rem
 # this many more. A longer queue would overlap nothing, and delay each level of a chain that lags.
 EXTRA_PREPARED_COUNT = 3
 MAX_TRANSFER_HORIZON_S = 10.0
+# Shorter executions queue far beyond the prepared ones at any horizon, so a short one only costs them more frames.
+MIN_TRANSFER_DURATION_S = MIN_HORIZON_S / 4
 # Limits for one worker and for all of them, unless MAX_PREFETCH_PER_SLOT allows more. The results of everything
 # prefetched can arrive in one iteration of the event loop, and commits and heartbeats wait for that iteration.
 MAX_PREFETCH_COUNT = 1024
@@ -55,13 +57,18 @@ class LoadTable:
         self.full: dict[WorkerLoad, None] = {}  # The workers whose disk is full.
         self.with_shortage: dict[WorkerLoad, None] = {}  # Those with has_disk_shortage.
         self._use_numbers = count(1)
-        self.has_transfers = False
+        self._has_transfers = False
         self.has_commands = False
         self.even_batch_size = 1  # Spreads the backlog over the workers in `spare`.
         self.backlog_s = 0.0  # Until the last waiting execution starts.
         self.horizon_s = MIN_HORIZON_S
         self.mean_duration_s = 0.0  # Of the recent executions.
         self._max_depth = float(MAX_PREFETCH_COUNT)
+
+    @property
+    def has_transfers(self) -> bool:
+        """Whether executions have fetched inputs, and take long enough for that to set the horizon."""
+        return self._has_transfers and self.mean_duration_s > MIN_TRANSFER_DURATION_S
 
     def add_worker(self, worker: Worker) -> None:
         """Also call this when a known worker reconnects."""
@@ -158,11 +165,11 @@ class LoadTable:
         return self.horizon_s * min(self.mean_duration_s / min_duration_s, 1)
 
     def record_preparations(self, has_transfers: bool, has_commands: bool) -> None:
-        self.has_transfers |= has_transfers
+        self._has_transfers |= has_transfers
         self.has_commands |= has_commands
 
     def forget_preparations(self) -> None:
-        self.has_transfers = self.has_commands = False
+        self._has_transfers = self.has_commands = False
 
     # Reports
 
