@@ -12,7 +12,13 @@ from msgspec.structs import replace
 from forerun.job.format.graph import DOWNLOAD_FLAG
 from forerun.messages.worker import URGENT_HORIZON_S, DemandKey, Dispatch, Grant
 from forerun.partition.state.attempts import Attempt
-from forerun.placement.loads import EXTRA_PREPARED_COUNT, MAX_HORIZON_S, MAX_INSTANT_S, WorkerLoad
+from forerun.placement.loads import (
+    EXTRA_PREPARED_COUNT,
+    MAX_HORIZON_S,
+    MAX_INSTANT_S,
+    MIN_TRANSFER_DURATION_S,
+    WorkerLoad,
+)
 from forerun.placement.selection import (
     MAX_OVERDRAFT_HORIZONS,
     TRANSFER_BYTES_PER_S,
@@ -32,6 +38,8 @@ SPREAD_DELAY_FACTOR = 3
 MAX_DECLINE_S = 60.0  # An attempt of this age takes any worker, because the preferred ones may never be free.
 MAX_UNGRANTED_COUNT = 3072  # With this many primaries assigned, new attempts need a grant even if they are instant.
 MAX_PLACEMENTS_PER_STEP = 128  # Of a batch or a single execution. They take about 30 ms (journal/fleet-size.md).
+# A grant admits hundreds of executions of a few milliseconds, and idles its worker until the step that fills it.
+FREQUENT_PLACEMENT_SHARE = 1 / 16  # What one of those counts as (journal/small-outputs.md).
 
 Batch = dict[Attempt, float]  # Attempts with equal requirements, all short or all long, and their estimated durations.
 
@@ -58,7 +66,7 @@ class Batcher:
         self._tables = tables
         self._loads = tables.loads
         self._waiting = tables.executions.waiting
-        self._placement_count = 0  # In this step.
+        self._placement_count = 0.0  # In this step.
 
     @property
     def is_step_full(self) -> bool:
@@ -98,7 +106,8 @@ class Batcher:
             load = self._tables.selector.choose_worker(subqueue.demand, candidates, request)
             if load is None or (batches and not is_local):
                 break
-            self._placement_count += 1
+            is_frequent = is_local and self._loads.mean_duration_s <= MIN_TRANSFER_DURATION_S
+            self._placement_count += FREQUENT_PLACEMENT_SHARE if is_frequent else 1
             if not is_local:
                 batches[load] = self._fill_grant(subqueue, load, request)
                 break
