@@ -15,6 +15,7 @@ from forerun.cli.main import main
 from forerun.store import commands, tables
 from forerun.store.etcd.client import EtcdClient
 from forerun.store.etcd.directories import MemberDirectories
+from forerun.store.maintenance import service as maintenance_service
 from forerun.store.ordering import files, planner, replication
 from forerun.store.ordering.supervisor import Supervisor
 from forerun.store.ordering.table import RecordCopy
@@ -110,7 +111,12 @@ def set_clock_back():
     planner.time = SimpleNamespace(monotonic=time.monotonic, time_ns=lambda: time.time_ns() - 3600 * 10**9)
 
 
-TIMING_FAULTS = {function.__name__: function for function in (delay_snapshots, set_clock_back)}
+def delay_repairs():
+    """Repair only while starting, as if the next repair took very long."""
+    maintenance_service.REPAIR_INTERVAL_S = 3600
+
+
+TIMING_FAULTS = {function.__name__: function for function in (delay_snapshots, set_clock_back, delay_repairs)}
 MEMORY_FAULTS = {function.__name__: function for function in (misapply_command, flip_memory_bit, flip_revision_bit)}
 
 if __name__ == "__main__":

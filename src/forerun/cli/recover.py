@@ -12,6 +12,7 @@ from forerun.cli.output import format_table, format_time, print_lines
 from forerun.config import ClusterConfig, load_cluster_config
 from forerun.errors import BlobUnavailableError, InvalidInputError
 from forerun.sink.backup import back_up_sink
+from forerun.monitoring.incidents import has_majority
 from forerun.sink.client import SinkClient
 from forerun.sink.pool import StorePool
 from forerun.store.objects.bucket import open_bucket
@@ -45,7 +46,7 @@ def recover_stores(
 async def _recover_stores(config: ClusterConfig, excluded: list[str], source: str | None, dry_run: bool) -> None:
     with closing(StorePool(config)) as pool:
         async with SinkClient(config, _RECOVERY_TIMEOUT_S) as sink:
-            if sum(status.is_serving for status in await sink.get_store_statuses()) >= pool.majority:
+            if has_majority(await sink.get_store_statuses()):
                 if source is not None:
                     raise InvalidInputError("the stores already serve; `forerun salvage` reads another history's jobs")
                 if not excluded:

@@ -37,7 +37,7 @@ class ClusterHealth(NamedTuple):
 
 
 def has_majority(stores: Sequence[StoreStatus]) -> bool:
-    return sum(store.is_serving for store in stores) >= compute_majority(len(stores))
+    return sum(store.answers_requests for store in stores) >= compute_majority(len(stores))
 
 
 def assess_health(
@@ -51,7 +51,7 @@ def assess_health(
     faults = [] if has_majority(stores) else [Incident("outage", "", now)]
     # During an outage, the other stores only wait for the failed ones.
     for store in [each for each in stores if not faults or each.state in ("unreachable", "faulty")]:
-        if not store.is_serving:
+        if not store.answers_requests:
             detail = "" if store.state == "unreachable" else f"{store.state}: {store.detail}"[:MAX_DETAIL_LENGTH]
             faults.append(Incident("store", store.name, now, detail=detail))
     faults += [Incident("disk", store.name, now) for store in stores if store.state == "full"]

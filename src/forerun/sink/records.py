@@ -348,6 +348,12 @@ class StoreStatus(Struct, frozen=True):
     set_aside_paths: list[str] = []  # On the store's machine: the copies that its history does not contain.
     bucket_problem: str = ""
     set_aside_locations: dict[str, str] = {}  # HOST:PATH, for those of set_aside_paths that stand for a copy elsewhere.
+    is_repairing: bool = False  # It is catching up only with blobs that it may have missed, and serves meanwhile.
+
+    @property
+    def answers_requests(self) -> bool:
+        """Whether it counts towards a majority. Unlike is_serving, this does not say that another store may stop."""
+        return self.is_serving or self.is_repairing
 
     @property
     def is_serving(self) -> bool:

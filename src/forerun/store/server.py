@@ -327,6 +327,7 @@ class _Store:
             self._recovery.set_aside_paths,
             self._objects.describe_problem() if self._objects else "",
             self._recovery.set_aside_locations,
+            is_repairing=self._get_state()[0] == "ready" and not self._is_ready(),
         )
 
     async def _get_job(self, request: protocol.GetJob) -> protocol.JobProgress:
