@@ -46,3 +46,16 @@ Each figure is one run on a busy 32-core machine, polled every 0.5 to 1.5 s.
 After the cold start, 1.2 s is the wait for further workers, which the load overlaps. After a lost scheduler, 1.75 s is the timeout, and the adoption shares a core with the successor's own partitions. So 3 s is narrowly missed.
 
 With four schedulers that each got a fifth of a core, and 76,000 verified rows, a cold start moved nothing and blocked no event loop for 1 s.
+
+The night on 72 machines was repeated at 2a5f82b5, once.
+
+| | Before | After |
+| --- | --- | --- |
+| Claimed partitions after the cold start | 143 claims | Each of the 32 once, by its owner |
+| Event loops blocked for 1 s | Up to 2.3 s | None |
+| From the second ready store until all partitions were loaded | Owners were still changing after 7 s | 3.4 s |
+| From the second ready store until commits were back | About 20 s | About 8 s, against a target of 5 s |
+| A machine with two schedulers is cut off: from the claim to the loaded partition | 0.7 to 10.5 s | 2.6 to 3.0 s |
+
+Loads take much longer there than their CPU time, and the preloads had not ended when the claims came. Each of a load's dozen dependent requests waits for a saturated store and a busy event loop.
+So did each call of the decoder, of which a log had dozens. It now takes all the entries that have arrived; that was not measured at this size.

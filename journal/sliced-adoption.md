@@ -48,7 +48,7 @@ CPU seconds for the partition above, in nine alternated runs each on a busy mach
 Holds in bulk, the stored digest of an input, and counts of remote inputs from an array together saved a fifth, and the rest comes from cheaper code for all outputs. **Adoption is therefore only about a quarter faster.** What remains is about 7 µs for each row, execution and hold,
 spread over the same code that handles ordinary reports. Releases and collections were left as they are.
 
-The log is read with 16 requests of 32 entries in flight, instead of one of 64. That turns the 8 round trips of a log of 500 entries into one. It was not timed by itself, and holds up to 512 undecoded entries in memory.
+The log is read with 16 requests of 32 entries in flight, instead of one of 64. That turns the 8 round trips of a log of 500 entries into one. It was not timed by itself, and holds up to 1,024 undecoded entries in memory.
 
 While the loader's thread runs, the event loop can wait 5 ms for the GIL after a system call. 600 sends and receives beside a spinning thread took 0.26 to 0.32 s with that default, and 0.17 to 0.18 s with the scheduler's new 0.2 ms.
 

@@ -11,8 +11,8 @@ from forerun.cli.options import ClusterOption
 from forerun.cli.output import format_table, format_time, print_lines
 from forerun.config import ClusterConfig, load_cluster_config
 from forerun.errors import BlobUnavailableError, InvalidInputError
-from forerun.sink.backup import back_up_sink
 from forerun.monitoring.incidents import has_majority
+from forerun.sink.backup import back_up_sink
 from forerun.sink.client import SinkClient
 from forerun.sink.pool import StorePool
 from forerun.store.objects.bucket import open_bucket

@@ -22,18 +22,26 @@ async def read_entries(sink: SinkClient, digests: list[bytes], executor: Executo
     unread, reads = digests.copy(), deque[asyncio.Task[list[bytes]]]()
 
     def decode_entries(blobs: list[bytes]) -> None:
-        for batch in map(BATCH_FORMAT.decode, reversed(blobs)):
+        for batch in map(BATCH_FORMAT.decode, blobs):
             verified = row_filter.filter_rows(batch)
             batches.append(
                 replace(batch, verified=verified, input_digests=b"", workers=[], auditors=[], domains={}, commands={})
             )
 
+    def start_reads() -> None:
+        while unread and len(reads) < MAX_READS_IN_FLIGHT:
+            reads.append(asyncio.create_task(sink.read_blobs(unread[-ENTRIES_PER_READ:])))
+            del unread[-ENTRIES_PER_READ:]
+
     try:
-        while unread or reads:
-            while unread and len(reads) < MAX_READS_IN_FLIGHT:
-                reads.append(asyncio.create_task(sink.read_blobs(unread[-ENTRIES_PER_READ:])))
-                del unread[-ENTRIES_PER_READ:]
-            await loop.run_in_executor(executor, decode_entries, await reads.popleft())
+        start_reads()
+        while reads:
+            await asyncio.wait([reads[0]])
+            blobs: list[bytes] = []
+            while reads and reads[0].done():  # Each call of the executor waits for an iteration of a busy event loop.
+                blobs += reversed(reads.popleft().result())
+            start_reads()
+            await loop.run_in_executor(executor, decode_entries, blobs)
     finally:
         discard_tasks(reads)
     return batches[::-1]
