@@ -88,3 +88,20 @@ def test_job_with_many_due_partitions_takes_turns_with_another_job(monkeypatch):
     cluster.run_until(lambda: not narrow.is_running)
     assert len(claims) <= 4 * sink_writes.MAX_APPENDS_IN_FLIGHT
     finish_job(cluster, wide)
+
+
+def test_rate_of_entries_does_not_grow_with_the_appends(monkeypatch):
+    monkeypatch.setattr(sink_writes, "ROUNDS_PER_S", 2)
+    cluster = start_cluster(make_workers(4, slots=32), scheduler_count=1, tick_interval_s=0.05)
+    calls = record_calls(cluster, monkeypatch, "append_batch")
+    lines = [make_synthetic(f"link-{index}", [f"link-{index - 1}"][: index % 10], 900) for index in range(240)]
+    job = cluster.submit_job(lines, append_starts=list(range(10, 240, 10)))
+    for _ in job.submissions[1:]:
+        cluster.sink.append_tasks(job)
+    cluster.sink.close_job(job)
+    cluster.run_for(2)
+    calls.clear()
+    cluster.run_for(4)
+
+    assert 0 < len(calls) <= (4 * sink_writes.ROUNDS_PER_S + 1) * sink_writes.MAX_ROUND_WRITES_PER_JOB
+    finish_job(cluster, job)

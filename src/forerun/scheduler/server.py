@@ -61,7 +61,7 @@ logger = logging.getLogger(__name__)
 
 IDLE_INTERVAL_S = 2.0  # Replaces the tick and heartbeat intervals while no job runs.
 SINK_RETRY_INTERVAL_S = 0.2
-WATCH_PAUSE_PER_JOB_S = 50e-6  # Each reading of the assignments costs a store about a fifth of this for every job.
+WATCH_PAUSE_PER_JOB_S = 50e-6  # Each reading of the assignments costs a store and this scheduler a little for each job.
 # While the loader runs, the event loop waits this long for the GIL after each system call. The default is 5 ms.
 THREAD_SWITCH_INTERVAL_S = 0.0002
 

@@ -1,13 +1,14 @@
 """Decides when a scheduler's partitions append their entries and copy their small outputs to the stores.
 
 Every store pays for every request, whatever it holds. A write that is not urgent is therefore *deferred* to the
-scheduler's next *round*, in which all of its partitions write together. The cluster's schedulers share ROUNDS_PER_S, so
+scheduler's next *round*, in which its partitions write together. The cluster's schedulers share ROUNDS_PER_S, so
 the rate of requests does not grow with their number. Their rounds begin at the same wall time, so that the requests
 share the stores' lookups, flushes and etcd entries. journal/write-rounds.md has the measurements.
 """
 
 from collections import deque
 from collections.abc import Mapping
+from itertools import islice
 from math import floor
 
 from forerun.messages.worker import PartitionKey
@@ -16,6 +17,7 @@ from forerun.placement.tables import Partition
 from forerun.sink.records import Assignments
 
 ROUNDS_PER_S = 16  # Of the whole cluster: for entries, and as many for copies.
+MAX_ROUND_WRITES_PER_JOB = 4  # The oldest. A job's rate of requests must not grow with its appends either.
 MAX_APPENDS_IN_FLIGHT = 3  # With many partitions, entries grow instead of overloading the stores.
 MAX_APPEND_TURN_S = 5.0  # An older entry no longer counts. It may wait for space that only another one can free.
 
@@ -25,20 +27,31 @@ class _Rounds:
 
     def __init__(self, phase: float) -> None:
         """The intervals begin at this fraction of interval_s."""
-        self._keys: dict[PartitionKey, None] = {}
+        self._keys: dict[int, dict[PartitionKey, None]] = {}  # By job key.
         self._phase = phase
         self._interval_index: int | None = None  # Of the last round.
 
     def add_key(self, key: PartitionKey) -> None:
-        self._keys[key] = None
+        self._keys.setdefault(key.job_key, {})[key] = None
 
     def remove_key(self, key: PartitionKey) -> None:
-        self._keys.pop(key, None)
+        if key in (keys := self._keys.get(key.job_key, {})):
+            del keys[key]
+            if not keys:
+                del self._keys[key.job_key]
+
+    def count_awaited_rounds(self, key: PartitionKey) -> int:
+        """Return the most rounds that a deferred write of the partition waits for."""
+        keys = self._keys.get(key.job_key, ())
+        return (len(keys) - (key in keys)) // MAX_ROUND_WRITES_PER_JOB + 1
 
     def take_due_keys(self, wall_time: float, interval_s: float) -> list[PartitionKey]:
         if not self._keys or (index := floor(wall_time / interval_s - self._phase)) == self._interval_index:
             return []
-        keys, self._keys, self._interval_index = list(self._keys), {}, index
+        self._interval_index = index
+        keys = [key for each in self._keys.values() for key in islice(each, MAX_ROUND_WRITES_PER_JOB)]
+        for key in keys:
+            self.remove_key(key)
         return keys
 
 
@@ -81,11 +94,13 @@ class SinkWriter:
 
     def start_writes(self, changed: list[PartitionReactor], now: float, wall_time: float) -> None:
         for reactor in changed:
-            reactor.start_copy_batches(self._interval_s)
+            reactor.start_copy_batches(self._interval_s * self._deferred_copies.count_awaited_rounds(reactor.key))
             if reactor.has_deferred_copies:
                 self._deferred_copies.add_key(reactor.key)
             if reactor.key not in self._queue.keys and reactor.is_entry_due(now):
-                if reactor.is_entry_deferrable(self._interval_s):
+                if reactor.is_entry_deferrable(
+                    self._interval_s * self._deferred_entries.count_awaited_rounds(reactor.key)
+                ):
                     self._deferred_entries.add_key(reactor.key)
                 else:
                     self._deferred_entries.remove_key(reactor.key)

@@ -188,8 +188,9 @@ class CommitPipeline:
         return is_full or now >= self.appended_at + linger_s
 
     def is_entry_deferrable(self, has_ready_tasks: bool, may_defer_awaited: bool) -> bool:
-        """Return whether a due entry can wait for a round. Without live tasks, the end of the job may wait for it."""
-        if self._is_urgent or self._failures or self._omissions.unlogged or not self._tasks.live_count:
+        """Return whether a due entry can wait for a round. Without further tasks, the job's end may wait for it."""
+        has_tasks = self._tasks.live_count or has_ready_tasks
+        if self._is_urgent or self._failures or self._omissions.unlogged or not has_tasks:
             return False
         is_awaited = self.rows.has_exports or (self._superseded and not has_ready_tasks)
         return (may_defer_awaited or not is_awaited) and len(self.rows.committing) < MAX_BATCH_TASKS
