@@ -42,7 +42,7 @@ None of these has been reproduced, unless it says so. The possible losses come f
 - An offline change from a backup, with no scheduler running, probes only the backup's addresses, and its `store.json` may lack the bucket. `renew` completes a pending move without asking whether a majority serves.
 - Inline results may use up the reserve that the commit which frees cuts needs. An entry above 2 MiB may abandon its partition in a loop. The first was [reproduced](bugs/inline-results-use-up-reserve.md).
 - An outage of a source's filesystem in which `statvfs` still answers may fail tasks. Abandoned reads may block a job's healthy sources.
-- `retry` of an open job reloads every partition, earlier append lists stay, and quarantine and throttling learn for each append separately. Freeing a job of 100 appends from the bucket once took 112 s.
+- `retry` of an open job reloaded every partition, and earlier append lists stayed ([both fixed](many-appends.md)). Quarantine and throttling learn for each append separately. Freeing a job of 100 appends from the bucket once took 112 s.
 - One job's lost blobs once made `status --find` fail for all jobs. On a cluster with many other tests' jobs, the dashboard's search once gave no answer in 180 s, for an unknown reason. A refused `DeleteObject` is only logged.
 - WDL, each seen once: `size` counts a link's target twice, `glob("a[1].txt")` differs from miniwdl's, and `read_int` refuses a no-break space. Commands that sort gathered paths now see hashed directory names.
 - In the builder, NaN as `group`, `memory_mb` or `timeout_s` becomes null. `Client.close` may race with another thread's call.

@@ -34,7 +34,7 @@ def build_whole_list(append_count):
 
 
 async def record_appends(blobs, released_count, append_count):
-    """Return the job after each append. The first released_count appends have lists as 0.6.0 wrote them."""
+    """Return the job after each append. The first released_count appends have lists as 0.5.0 wrote them."""
     jobs, whole = [JOB], build_whole_list(append_count)
     bounds = [*whole.first_partitions, len(whole.partition_starts) - 1]
     for index, digest in enumerate(whole.manifest_digests):
