@@ -56,7 +56,7 @@ MUTATIONS = {
     "confirm-fenced-append": edit_source(
         "scheduler/core", "self.partitions.abandon_partition(claim)", "self.confirm_commit(claim)"
     ),
-    "drop-epoch-fence": edit_source("store/commands", "current.owners[self.partition] != self.ownership or ", ""),
+    "drop-epoch-fence": edit_source("store/commands", "current.decode_owner(self.partition) != self.ownership or ", ""),
     "snapshot-supersedes-everything": edit_source(
         "partition/edges/handler", "if tasks.get_attempt_id(each) not in current_ids", ""
     ),
