@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+import itertools
 import logging
 import math
 import random
@@ -35,6 +36,7 @@ _MAX_SUSPICION_TIMEOUT_S = 2.0
 MAX_LAGGING_OPERATIONS = 32  # For each store: operations that continue after a majority has finished them.
 _DISCONNECTION_TIMEOUT_S = 5.0
 _DISCOVERY_INTERVAL_S = 2.5
+_DEMOTION_S = 10.0  # A store that has failed gets no turn at the spread operations for this long.
 # A long poll or an upload can run for hours between two failures. Those further apart than this are separate outages.
 _MAX_FAILURE_INTERVAL_S = 60.0
 
@@ -122,6 +124,8 @@ class StorePool:
         self.majority = compute_majority(len(self.links))
         self._outage_timeout_s = outage_timeout_s
         self._preference = random.sample(list(self.links.values()), len(self.links))  # Spreads callers over stores.
+        self._demoted_until = dict.fromkeys(self._preference, -math.inf)
+        self._turns = itertools.count()
         self._lagging = {name: BackgroundTasks() for name in self.links}
         self._config = config
         self._discovery = BackgroundTasks()
@@ -151,6 +155,7 @@ class StorePool:
     def demote_link(self, link: StoreLink) -> None:
         self._preference.remove(link)
         self._preference.append(link)
+        self._demoted_until[link] = time.monotonic() + _DEMOTION_S
 
     @overload
     async def call_any(self, request: Struct, reply_type: type[T]) -> T: ...
@@ -159,10 +164,11 @@ class StorePool:
     async def call_any(self, request: Struct, reply_type: Any) -> Any:
         return await self.run_on_any(lambda link: link.client.call(request, reply_type, None))
 
-    async def run_on_any(self, operation: Callable[[StoreLink], Awaitable[T]]) -> T:
+    async def run_on_any(self, operation: Callable[[StoreLink], Awaitable[T]], is_spread: bool = False) -> T:
         """Run an idempotent operation on one store, and on another whenever all in use have failed or are suspected.
 
         A suspected store's operation continues, so a false suspicion never delays the result.
+        With is_spread the stores take turns. Otherwise every caller ends up preferring the store that has failed least.
         """
 
         async def run_operation(link: StoreLink) -> T:
@@ -171,6 +177,8 @@ class StorePool:
         deadline = time.monotonic() + self._outage_timeout_s
         attempts: dict[asyncio.Task[T], StoreLink] = {}
         retry_times = dict.fromkeys(self._preference, 0.0)
+        if is_spread and (turn := self._take_turn()):
+            retry_times[turn] = -math.inf
         failures = dict.fromkeys(self.links, "no reply")
         try:
             while True:
@@ -225,6 +233,11 @@ class StorePool:
             raise
         finally:
             discard_tasks(tasks.values())
+
+    def _take_turn(self) -> StoreLink | None:
+        now = time.monotonic()
+        links = [link for link, end in self._demoted_until.items() if end <= now and not link.is_suspected]
+        return links[next(self._turns) % len(links)] if links else None
 
     def _discover_stores(self) -> None:
         """Every store that a client knows may have moved."""

@@ -54,7 +54,7 @@ from forerun.store.disk.write_queue import DiskError
 from forerun.store.maintenance.service import Maintenance
 from forerun.store.objects.service import ObjectService
 from forerun.store.receivers.table import ReceiverTable
-from forerun.store.replica import Replica
+from forerun.store.replica import MAX_IDLE_WORKER_CONNECTIONS, Replica
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -86,7 +86,7 @@ class BlobService:
         self._checkpoints = CheckpointService(
             node.data_dir / "checkpoints",
             self._storage,
-            BlobClient(config.credentials, Role.WORKER),
+            BlobClient(config.credentials, Role.WORKER, max_idle_connections=MAX_IDLE_WORKER_CONNECTIONS),
             self._storage.window,
             self.space.get_cache_allowance,
             self.space.get_reserve_bytes,

@@ -47,7 +47,7 @@ _WRITE_BUFFER_BYTES = 2 << 20  # For each batch.
 _FILE_BUFFER_BYTES = 32 << 20  # Of flushed files that a failed batch would have to pull again.
 _CONCURRENT_BATCHES = 4  # For each request.
 _CONCURRENT_WORKER_PULLS = 64  # For the whole store.
-_MAX_IDLE_WORKER_CONNECTIONS = 2048  # A TLS handshake costs more than the transfer of a small result.
+MAX_IDLE_WORKER_CONNECTIONS = 2048  # A TLS handshake costs more than the transfer of a small result.
 
 
 class _BucketTarget:
@@ -125,7 +125,7 @@ class Replica:
         self._storage = storage
         self._pool = pool
         self._store_client = BlobClient(credentials, Role.STORE, _PULL_STALL_TIMEOUT_S)
-        self._worker_client = BlobClient(credentials, Role.WORKER, _PULL_STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
+        self._worker_client = BlobClient(credentials, Role.WORKER, _PULL_STALL_TIMEOUT_S, MAX_IDLE_WORKER_CONNECTIONS)
         self._fetchers = FetcherPool(
             FetcherConfig(credentials, _PULL_STALL_TIMEOUT_S), storage, self._worker_client.demote_source
         )

@@ -341,3 +341,20 @@ async def test_checkpoint_with_a_repeated_read_error_is_unlisted_until_it_is_rea
 
     assert await store.sync_tasks({1: [FIRST]}) == [1, 2]
     assert await store.read_blobs() == [FIRST, SECOND, None]
+
+
+@run_async
+async def test_many_small_checkpoints_leave_threads_for_the_records(tmp_path, monkeypatch):
+    contents, counts = [b"%d" % index for index in range(100)], [0]
+
+    async def count_flushes(*arguments):
+        counts.append(counts[-1] + 1)
+        await asyncio.sleep(0.05)
+        counts.append(counts[-1] - 1)
+
+    monkeypatch.setattr(service, "run_disk_io", count_flushes)
+    store = Store(tmp_path, contents)
+    await asyncio.gather(*(store.sync_tasks({task: [content]}) for task, content in enumerate(contents)))
+
+    assert len(await store.sync_tasks()) == len(contents)
+    assert max(counts) <= 16

@@ -109,7 +109,7 @@ class ObjectUploader:
             while True:
                 try:
                     async with self._request_limit:
-                        reply = await self._pool.run_on_any(call_store)
+                        reply = await self._pool.run_on_any(call_store, is_spread=True)
                     if not isinstance(reply, BucketUnavailableError):
                         return reply
                     self._errors[token] = _DETAIL_PATTERN.sub("", str(reply))

@@ -26,7 +26,7 @@ from forerun.store.catalog import Catalog
 from forerun.store.checkpoints.cache import CheckpointCache
 from forerun.store.checkpoints.owners import OwnerEpochs
 from forerun.store.disk.reader import HANG_TIMEOUT_S
-from forerun.store.disk.window import WriteWindow
+from forerun.store.disk.window import WINDOW_BYTES, WriteWindow
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +34,7 @@ COLLECTION_INTERVAL_S = 2.0
 MAX_JOB_CHECKPOINTS = 1 << 20  # On one store. Keeps a listing near 8 MiB, and with it the ids that a request drops.
 _BLOCK_BYTES = 4096  # For admission. The cache measures the files that have arrived.
 _FILES_PER_WRITE = 16  # Each takes a flush, for which other writers may wait.
+_MIN_WRITE_BYTES = WINDOW_BYTES // 16  # As the window counts it. Each write holds a thread that the records may need.
 _CONCURRENT_PULLS = 8  # For each request. A pull of outputs has four times as many, and so most of the bandwidth.
 _BUCKET_FREE_BYTES = 1 << 60
 
@@ -52,7 +53,7 @@ class _FlushingTarget:
 
     async def write_blobs(self, blobs: Mapping[bytes, bytes]) -> None:
         for batch in map(dict, split_batches(blobs.items(), _FILES_PER_WRITE)):
-            async with self._window.admit_write(sum(map(len, batch.values()))):
+            async with self._window.admit_write(max(sum(map(len, batch.values())), _MIN_WRITE_BYTES)):
                 await self._directory.write_blobs(batch)
                 await run_disk_io(sync_existing_paths, map(self._directory.get_path, batch))
 

@@ -34,12 +34,13 @@ from forerun.store.objects.readers import ReaderTable
 from forerun.store.objects.sweeper import Sweeper
 from forerun.store.objects.writer import ObjectWriter
 from forerun.store.ordering.replication import ReplicatedRecords
+from forerun.store.replica import MAX_IDLE_WORKER_CONNECTIONS
 
 _CONCURRENT_CHECKS = 16
-_CONCURRENT_WRITES = 64  # Whatever the number of partitions. Each probes its worker, and loads the bucket.
+# Whatever the number of partitions. Each probes its worker, and loads the bucket. On busy workers one takes seconds.
+_CONCURRENT_WRITES = 256
 _MAX_RECENT_NAMES = 8192
 _STALL_TIMEOUT_S = 5.0
-_MAX_IDLE_WORKER_CONNECTIONS = 2048
 
 
 class StoredBlobs(Protocol):
@@ -74,7 +75,7 @@ class ObjectService:
             return [each.address for each in sorted(config.get_membership().stores, key=lambda x: x.name != node.name)]
 
         credentials = config.credentials
-        self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S, _MAX_IDLE_WORKER_CONNECTIONS)
+        self._worker_client = BlobClient(credentials, Role.WORKER, _STALL_TIMEOUT_S, MAX_IDLE_WORKER_CONNECTIONS)
         self._store_client = BlobClient(credentials, Role.STORE, _STALL_TIMEOUT_S)
         self._writer = ObjectWriter(bucket, self._worker_client, self._store_client, list_stores)
         self._hasher = ObjectHasher(node)
