@@ -45,6 +45,9 @@ places where the manual promised less than the README.
 - [Partitioning a job and choosing its hubs](partitioning.md)
 - [Edges between partitions](crossing-edges.md)
 - [Work that survives faults](adoption.md)
+- [A takeover that does not block the event loop](sliced-adoption.md)
+- [Schedulers after a cold start of the stores](cold-start-of-schedulers.md)
+- [Thousands of appends and jobs](many-appends.md)
 - [Workers grant their capacity](slot-grants.md)
 - [Sharing workers among schedulers](worker-sharing.md)
 - [When an audit may stop a speculative execution](preemption.md)
@@ -111,6 +114,8 @@ places where the manual promised less than the README.
 ## The sink
 
 - [Commit batching](commit-batching.md)
+- [Rounds of writes](write-rounds.md)
+- [The fence between deletions and commits](deletion-fence.md)
 - [The commit path and garbage collection](commit-and-collection.md)
 - [Publication and overload](publication.md)
 - [A store's CPU time for a small publication](small-publications.md)
@@ -127,6 +132,7 @@ places where the manual promised less than the README.
 - [Large blobs in a bucket](bucket.md)
 - [The S3 client, and what S3 promises](s3-client.md)
 - [Exports and backups in a bucket](s3-outputs.md)
+- [Packs in backups](backup-packs.md)
 - [An object counts only once it has been hashed where it is](hashed-objects.md)
 - [Deleting a job's files and keeping its ledger](expiry.md)
 - [Space for cuts, without eviction](cut-space.md)
@@ -142,6 +148,7 @@ places where the manual promised less than the README.
 - [Assigning steps](steps.md)
 - [External files: directory manifests and the upload](external-files.md)
 - [Sources: inputs that only workers read](sources.md)
+- [Keeping slots busy behind a saturated source](slow-sources.md)
 - [Where the builder stages external files](builder-files.md)
 - [Reading sample sheets](sample-sheets.md)
 - [WDL as a series of jobs](wdl.md)
@@ -173,6 +180,7 @@ places where the manual promised less than the README.
 - [Where the time of `panel` goes, and the order `groups`](panel-night.md)
 - [The last tenth of `panel`](panel-tail.md)
 - [Where the time of the full night goes](full-night.md)
+- [The central nodes at the full night's rate](central-limits.md)
 - [The promise check of the durable frontier](promise-check-frontier.md)
 - [The promise check of the bucket, sources and expiry](promise-check-objects.md)
 - [The promise check of open jobs, skips, membership and limits](promise-check-open-jobs.md)

@@ -44,7 +44,7 @@ def release_executions(executions, signal_number=signal.SIGUSR1):
 class SubmittedJob:
     """Submits tasks to a FaultCluster. Only one running job of a cluster may use BARRIER."""
 
-    def __init__(self, cluster, tasks, job_id="job", partition_count=None, **header):
+    def __init__(self, cluster, tasks, job_id="job", partition_count=None, is_open=False, **header):
         """partition_count overrides the compiler, which gives a small job one partition."""
         self.id = job_id
         self._cluster = cluster
@@ -53,7 +53,7 @@ class SubmittedJob:
             job = write_job_file(cluster.directory / f"{job_id}.jsonl", tasks, **header)
         else:
             job = PreparedJob(compile_tasks(tasks, partition_count, len(tasks) // 2, header), compile_s=0)
-        self._client.submit(job, job_id=job_id)
+        self._client.submit(job, job_id=job_id, open=is_open)
 
     def run_command(self, name, *arguments):
         """Run `forerun NAME` on the cluster, and return its stdout."""

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from forerun import ClusterUnavailableError, InvalidInputError
-from tests.faults.jobs import SubmittedJob
+from tests.faults.jobs import BARRIER, SubmittedJob, create_command, release_executions
 from tests.faults.test_bucket import wait_for_sweeps
 from tests.harness.backups import load_saved_jobs
 from tests.harness.objects import BucketView, create_content, create_producer
@@ -149,3 +149,18 @@ def test_objects_that_0_5_0_has_restored_to_the_stores_outlast_their_disks(
                 cluster.replace_disk(name, None)
             cluster.wait_until_ready()
         assert read_outputs(client, "job") == contents
+
+
+def test_backup_keeps_a_lost_append_although_the_job_has_more_results(open_cluster, tmp_path):
+    with open_cluster(worker_count=2, scheduler_count=1) as cluster:
+        client, backup = cluster.observer, tmp_path / "backup"
+        tasks = [create_command(name, BARRIER, "touch output") for name in ("a", "b")]
+        job = SubmittedJob(cluster, tasks, is_open=True)
+        images = {name: cluster.copy_disk(name) for name in cluster.stores}
+        append_task(cluster, "lost")
+        client.backup(backup)
+        replace_disks(cluster, images)
+        cluster.wait_until_ready()
+        wait_until(lambda: release_executions(job.list_blocked_executions()) or job.get_report().committed_count == 2)
+        with pytest.raises(ClusterUnavailableError, match="has 2 results and 0 appends, but its previous backup"):
+            client.backup(backup)

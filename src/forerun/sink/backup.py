@@ -296,7 +296,7 @@ def _refuse_earlier_state(image: JobImage, saved_image: JobImage) -> None:
         (sum(summary.committed_count for summary in each.summaries), each.assignment.job.append_count)
         for each in (image, saved_image)
     )
-    if counts < saved_counts:
+    if any(count < saved_count for count, saved_count in zip(counts, saved_counts, strict=True)):
         raise InvalidInputError(
             f"it has {counts[0]:,} results and {counts[1]:,} appends, but its previous backup, which is kept, has "
             f"{saved_counts[0]:,} and {saved_counts[1]:,}; load that with `forerun restore --job`"
