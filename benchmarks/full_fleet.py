@@ -158,6 +158,7 @@ class SchedulerNode(Node):
 
     def append_batch(self, claim, append):
         self.fleet.counts["commits"] += len(append.batch.tasks)
+        self.fleet.committed_at = self.fleet.now if append.batch.tasks else self.fleet.committed_at
         self.call_later(STORE_DELAY_S, self.core.confirm_commit, claim)
 
     def copy_to_sink(self, claim, batch_id, blobs, _retained_digests, _is_required):
@@ -288,7 +289,7 @@ class WorkerNode(Node):
 class Fleet:
     def __init__(self, compiled, arguments):
         self.compiled = compiled
-        self.now = 0.0
+        self.now = self.committed_at = 0.0
         self.counts = Counter()
         self.longest_s = defaultdict(float)
         self.stored_digests = set()
@@ -401,6 +402,11 @@ def main():
         totals = fleet.take_totals()
         print_interval(fleet, totals - previous, arguments.interval)
         previous = totals
+        if totals["commits"] == fleet.compiled.manifest.task_count:
+            print(
+                f"the night took {fleet.committed_at - SUBMISSION_S:.1f} s, and recomputed {totals['recomputed']} outputs"
+            )
+            break
     print_rollbacks(fleet)
 
 
