@@ -84,3 +84,22 @@ def test_waiting_audits_are_not_examined_for_grants_that_they_cannot_fill(monkey
     request_counts = count_calls(monkeypatch, cluster, Batcher, "_build_request")
     finish_job(cluster, job)
     assert request_counts.total() < 1.25 * len(cluster.executions)
+
+
+@pytest.mark.parametrize("has_reservation", [False, True])
+def test_changed_duration_of_a_demand_is_sent_only_to_a_worker_with_a_reservation(has_reservation):
+    cluster = start_cluster(make_workers(2))
+    job = cluster.submit_job(make_tasks("task", 20, sleep_ms=5000))
+    cluster.run_for(1)
+    if has_reservation:
+        cluster.submit_job(make_tasks("wide", 2, sleep_ms=10, cpus=2), priority=1)
+    cluster.run_for(1)
+    tables, sent = cluster.list_schedulers()[0].core.tables, []
+    load, demands = tables.loads.by_name["worker-0"], tables.demands
+    assert load.grant.has_reservation == has_reservation and job.is_running
+    tables.outbox.queue_message = lambda _worker, message: sent.append(message)
+    for backlog in demands._backlogs.values():
+        backlog.max_duration_s = 0.125
+    demands.record_grant(load, load.grant)
+    demands.send_demands(demands._backlogs, False, 0)
+    assert [{each.max_duration_s for each in message.demands} for message in sent] == [{0.125}] * has_reservation

@@ -168,6 +168,7 @@ class Grant(Message):
     units: dict[str, int] = {}  # The free ones of each counted resource. Nothing is queued behind those.
     awaits_sources: bool = False  # So many of its executions are reading sources that it prefers other tasks.
     lent_credit: float = 0  # The part of slot_credit that those executions hold. No further download may use it.
+    has_reservation: bool = False  # Only then does the worker use Demand.max_duration_s.
 
     @classmethod
     def from_capacity(cls, slots: int, memory_mb: int, units: dict[str, int]) -> "Grant":

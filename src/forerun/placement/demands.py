@@ -25,6 +25,7 @@ SHARE_EXPONENT = 5  # With 15% more remaining tasks, a partition gets twice the 
 MOVE_MARGIN_DOUBLINGS = 2
 
 _get_partition_key = attrgetter("key.partition_key")
+_get_fields_without_duration = attrgetter("key", "lead", "reserves")
 _get_size_key = attrgetter("partition_key", "cpus", "memory_mb")
 
 
@@ -57,7 +58,7 @@ class DemandTable:
         self._asked_loads: dict[DemandKey, set[WorkerLoad]] = {}  # The inverse.
         self._asked_pools: dict[DemandKey, Pool] = {}  # The one that those slots were counted in.
         self._max_durations_s: dict[DemandKey, float] = {}
-        self._sent: dict[WorkerLoad, list[Demand]] = {}
+        self._sent: dict[WorkerLoad, list[object]] = {}  # What mattered of the latest Demands.
         self._reservations: dict[tuple[WorkerLoad, DemandKey], None] = {}
         # By partition and size: the workers that have served it last, and those that reserve for it.
         self._preferred: dict[tuple[PartitionKey, int, int], list[WorkerLoad]] = {}
@@ -190,7 +191,10 @@ class DemandTable:
         self._withdraw_demands(load, [demand.key for demand in demands[MAX_DEMAND_COUNT:]])
         del demands[MAX_DEMAND_COUNT:]
         # The order between partitions changes all the time, and only breaks the worker's ties.
-        if (by_partition := sorted(demands, key=_get_partition_key)) != self._sent.get(load):
+        by_partition: list[object] = [*sorted(demands, key=_get_partition_key)]
+        if not load.grant.has_reservation:  # So does max_duration_s, which such a worker ignores.
+            by_partition = list(map(_get_fields_without_duration, by_partition))
+        if by_partition != self._sent.get(load):
             self._sent[load] = by_partition
             self._outbox.queue_message(load.worker.name, Demands(demands))
 

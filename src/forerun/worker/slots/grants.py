@@ -345,6 +345,7 @@ class GrantTable:
     def _list_updates(self, space: Grant, receivers: Collection[str], now: float) -> list[tuple[str, Grant]]:
         """Return the grants to send, given the schedulers that get a frame anyway."""
         grantee, grant, common = self._choose_grantee(space, now)
+        grant.has_reservation = common.has_reservation
         others = [account for name, account in self.accounts.items() if name != grantee]
         self._is_settled = grantee is not None and not any([each.grant.is_fillable for each in others])  # noqa: C419
         updates = []
@@ -426,7 +427,7 @@ class GrantTable:
         if ranked:
             self._deduct_holds(common, -max([negated_priority for _, negated_priority, *_ in ranked]))
         common = _restrict_grant(common, reservation, 1, 0)
-        common.units = units
+        common.units, common.has_reservation = units, reservation is not None
         is_barred = common.max_duration_s < inf or (waiting_priority > -inf and common.idle_slots < 1)
         common.is_fillable = grantee is None and common.can_admit(1, 0) and not is_barred
         return grantee, chosen, common
