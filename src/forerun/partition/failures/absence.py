@@ -45,10 +45,11 @@ class AbsentOutputs:
         self._bypass_counts = Counter[int]()
         self._bypass_deadlines: dict[int, float] = {}
 
-    def select_lost(self, vertices: list[int], blocking: set[int], now: float) -> list[int]:
+    def select_lost(self, vertices: list[int], blocking: set[int], revocable: set[int], now: float) -> list[int]:
         """Return those of the unavailable outputs of own tasks that are not worth waiting for.
 
         A hub, or one of blocking, can leave every slot idle by itself, so only its own cost counts.
+        Recomputing one of revocable discards nothing, and ends if a holder returns. It therefore costs only its work.
         """
         absence_times = {vertex: self._get_absent_since(vertex, now) for vertex in vertices}
         self._add_costs(
@@ -63,7 +64,9 @@ class AbsentOutputs:
                 is_blocking = vertex in blocking or self._tasks.flags[vertex] & HUB_FLAG
                 is_pooled = since > self._lost_until and not is_blocking
                 work_s = self._return_chance * self._total_work_s * is_pooled
-                max_wait_s = compute_max_wait_s(work_s, self.awaited[vertex].path_s, slot_count)
+                cost = self.awaited[vertex]
+                min_wait_s = min(cost.path_s, cost.work_s / max(slot_count, 1)) if vertex in revocable else cost.path_s
+                max_wait_s = compute_max_wait_s(work_s, min_wait_s, slot_count)
                 max_wait_s = max(max_wait_s, min(self._returned_at - since, work_s))
                 if now <= max(since, self._returned_at) + max_wait_s:
                     continue

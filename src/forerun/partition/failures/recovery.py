@@ -147,7 +147,11 @@ class Recovery:
             else:
                 absent.append(vertex)
         blocking = {vertex for vertex in absent if any(role == RECOMPUTE for _, role in self.missing[vertex])}
-        for vertex in self.absent.select_lost(absent, blocking, now) if absent else ():
+        # An earlier job's result is the most likely to be recomputed differently, which would discard its descendants.
+        revocable = {
+            each for each in absent if (attempt := self._attempts.verified.get(each)) and not attempt.reused_from
+        }
+        for vertex in self.absent.select_lost(absent, blocking, revocable, now) if absent else ():
             if tasks.has_output(vertex):  # Otherwise it descends from an attempt that this loop has superseded.
                 self._restore_output(vertex)
 

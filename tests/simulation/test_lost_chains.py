@@ -1,0 +1,34 @@
+"""A revocable output is recomputed while its holders may still return, because idle slots cost nothing."""
+
+import pytest
+
+from tests.simulation.jobs import BLOB_BYTES, Program, make_command
+from tests.simulation.scenarios import (
+    add_wide_workers,
+    count_attempts,
+    finish_job,
+    make_wide_consumer,
+    make_workers,
+    start_cluster,
+    wait_for_rows,
+)
+
+STEP_COUNT, STEP_S = 5, 20
+
+
+@pytest.mark.parametrize("absence_s", [30, 1000])
+def test_lost_chain_takes_the_shorter_of_its_recomputation_and_the_absence(absence_s):
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.25)
+    program, ids = Program(duration_s=STEP_S, output_bytes=BLOB_BYTES), [f"step{n}" for n in range(STEP_COUNT)]
+    lines = [make_command(each, ids[:index][-1:], program, group="all") for index, each in enumerate(ids)]
+    job = cluster.submit_job([*lines, make_wide_consumer(ids[-1], group="all")])
+    wait_for_rows(cluster, [job[ids[-1]]], 200)
+    holders, lost_at = cluster.list_workers(), cluster.loop.now
+    for worker in holders:
+        cluster.kill_node(worker.name)
+        cluster.loop.call_later(absence_s, cluster.start_node, worker.name, True, True)
+    add_wide_workers(cluster)
+    cluster.run_until(lambda: not job.is_running, timeout_s=300)
+    assert cluster.loop.now - lost_at < min(absence_s + 3, 1.25 * STEP_COUNT * STEP_S)
+    finish_job(cluster, job)
+    assert set(count_attempts(job).values()) == {1}
