@@ -19,7 +19,8 @@ from forerun.sink.records import Assignment, JobRecord, TreePin
 from forerun.trees.versions import SYSTEM
 
 QUERY_INTERVAL_S = 2.0  # For whatever a worker lacks, or has in another version.
-MIN_INTERVAL_PER_VISIT_S = 0.0001  # An exchange visits each tree of each worker, so it handles many answers at once.
+MIN_INTERVAL_PER_WORKER_S = 0.0001  # Each exchange visits every worker, so it handles many answers at once.
+MIN_INTERVAL_PER_MOUNT_S = 0.0002  # Likewise for each task mount, and a tenth more for each worker.
 MAX_CHOICE_COUNT = 64
 MAX_PROPOSED_TREE_COUNT = 256  # In one request.
 
@@ -163,8 +164,8 @@ class JobTools:
         has_news = self.has_news or len(pins.disputes) > self._dispute_count
         if not (self.refusal or self._unproposed) and (is_due or has_news) and now >= self._next_exchange_at:
             peers = get_peers()
-            visit_count = len(peers) * (len(self._task_mounts) + 1)
-            self.has_news, self._next_exchange_at = False, now + visit_count * MIN_INTERVAL_PER_VISIT_S
+            mounts_s = len(self._task_mounts) * (1 + len(peers) / 10) * MIN_INTERVAL_PER_MOUNT_S
+            self.has_news, self._next_exchange_at = False, now + len(peers) * MIN_INTERVAL_PER_WORKER_S + mounts_s
             self._next_query_at = now + QUERY_INTERVAL_S if is_due else self._next_query_at
             self.holders.send_requests(pins.trees, peers, is_due)
             self._query_files(peers, is_due)
