@@ -1,7 +1,7 @@
 """Answers read-only questions about one partition."""
 
 from collections.abc import Iterator
-from itertools import islice
+from itertools import chain, islice
 
 import numpy as np
 
@@ -161,9 +161,12 @@ def is_short_of_store_space(reactor: PartitionReactor) -> bool:
 
 
 def list_awaited_blobs(reactor: PartitionReactor, max_count: int) -> list[BlobOutput]:
-    """Return outputs that tasks need and only absent workers hold."""
+    """Return outputs that tasks need and only absent workers hold, also while they are being recomputed."""
     parts = reactor.parts
-    return list(filter(None, map(parts.outputs.find_blob, islice(parts.recovery.absent.awaited, max_count))))
+    vertices = chain(
+        parts.recovery.absent.awaited, filter(parts.recovery.missing.__contains__, parts.attempts.auxiliary)
+    )
+    return list(filter(None, map(parts.outputs.find_blob, islice(vertices, max_count))))
 
 
 def encode_committed_bitmap(reactor: PartitionReactor, includes_verified: bool) -> bytes:
