@@ -2,11 +2,13 @@
 
 import pytest
 
+from forerun.partition.commit.copier import MAX_BATCHES_IN_FLIGHT
 from tests.simulation.jobs import BLOB_BYTES, Program, make_command
 from tests.simulation.scenarios import (
     add_wide_workers,
     count_attempts,
     finish_job,
+    list_recomputed,
     make_wide_consumer,
     make_workers,
     start_cluster,
@@ -32,3 +34,18 @@ def test_lost_chain_takes_the_shorter_of_its_recomputation_and_the_absence(absen
     assert cluster.loop.now - lost_at < min(absence_s + 3, 1.25 * STEP_COUNT * STEP_S)
     finish_job(cluster, job)
     assert set(count_attempts(job).values()) == {1}
+
+
+def test_lost_results_are_recomputed_before_their_turn_to_be_copied(monkeypatch):
+    monkeypatch.setattr("forerun.partition.commit.copier.MAX_COPY_BATCH_BLOBS", 1)
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.25)
+    cluster.sink.storage.bytes_per_s = BLOB_BYTES / 20
+    job = cluster.submit_job([make_command(f"result{n}", [], Program(output_bytes=BLOB_BYTES)) for n in range(12)])
+    cluster.run_for(5)
+    for worker in cluster.list_workers():
+        cluster.kill_node(worker.name)
+    add_wide_workers(cluster)
+    cluster.run_for(10)
+    assert len(list_recomputed(job)) == 12 - MAX_BATCHES_IN_FLIGHT
+    cluster.sink.storage.bytes_per_s = 1e9
+    finish_job(cluster, job)

@@ -83,6 +83,7 @@ class OutputCopier:
         self._reviewed_ids: set[int] = set()  # The batches of results that were in flight at the last retry.
         self._are_cuts_required = False
         self._deferred_bytes = 0
+        self._departure_count = 0  # At the last retry.
         self._copied: list[int] = []
         self._batch_ids = count()
 
@@ -140,6 +141,22 @@ class OutputCopier:
             lane.min_refused_bytes = inf
             lane.max_batch_bytes = min(2 * lane.max_batch_bytes + 1, MAX_COPY_BATCH_BYTES)
         self._bypass_waiting_results()
+        previous_count, self._departure_count = self._departure_count, self._replicas.measure_fleet().departure_count
+        if self._departure_count != previous_count:
+            self._stall_lost_results()
+
+    def _stall_lost_results(self) -> None:
+        """Their recomputation then overlaps the copies that precede them, which can take minutes."""
+        for lane in [each for each in self._lanes.values() if not each.has_cuts]:
+            queued, lane.queue = lane.queue, deque()
+            for vertex in filter(self._is_active, queued):
+                if self._can_copy(vertex):
+                    lane.queue.append(vertex)
+                else:
+                    self._suspend_copy(vertex, self.stalled)
+
+    def _can_copy(self, vertex: int) -> bool:
+        return self._outputs.is_available(vertex) or self._recovery.offer_reused_output(vertex)
 
     def start_batches(self, may_defer: bool = False) -> None:
         if not may_defer:
@@ -187,7 +204,7 @@ class OutputCopier:
         while lane.queue and blob_count < MAX_COPY_BATCH_BLOBS:
             if not self._is_active(vertex := lane.queue.popleft()):
                 continue
-            if not (outputs.is_available(vertex) or self._recovery.offer_reused_output(vertex)):
+            if not self._can_copy(vertex):
                 self._suspend_copy(vertex, self.stalled)
             elif (blob := outputs.find_blob(vertex)) is None:  # A reused result without a value has become inline.
                 self._end_copy(vertex)
