@@ -55,13 +55,15 @@ class Holdings:
         return self._parts.outputs.may_drop_copy(self._get_vertex(task), remaining_count, need)
 
     def is_last_unaudited(self, task: int) -> bool:
-        """Return whether its attempt awaits one execution, but no consumer's does, which would need the output."""
+        """Return whether its attempt awaits one execution, which has its inputs, and no consumer's does."""
         live, vertex = self._parts.attempts.live, self._get_vertex(task)
 
         def has_one_result(each: int) -> bool:
             return each in live and live[each].phase in (AWAITS_PRIMARY, AWAITS_AUDIT)
 
-        return has_one_result(vertex) and not any(map(has_one_result, self._parts.tasks.get_consumers(vertex)))
+        tasks, is_available = self._parts.tasks, self._parts.outputs.is_available
+        is_repeatable = has_one_result(vertex) and all(map(is_available, tasks.get_inputs(vertex)))
+        return is_repeatable and not any(map(has_one_result, tasks.get_consumers(vertex)))
 
     def find_unique_output(self, task: int) -> BlobOutput | None:
         """Return the output of an own task if it is needed and no majority of stores holds it."""

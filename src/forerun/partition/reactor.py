@@ -239,7 +239,7 @@ class PartitionReactor:
     def add_input_holds(self, worker: str, attempt: Attempt) -> None:
         """An execution of attempt has ended on worker, although its result may not be due yet."""
         for blob in self.parts.outputs.list_blob_inputs(attempt.vertex):
-            self.parts.replicas.add_hold(blob.task, blob.digest, worker, True)
+            self.parts.replicas.confirm_hold(blob.task, blob.digest, worker)
 
     def _name_output(self, attempt: Attempt, output: Output) -> Output:
         """Return output with every field that the audit does not compare taken from the job."""

@@ -85,6 +85,11 @@ class ReplicaIndex:
             self._held_tasks[worker].append(task)
         self._rows.set_state(row, worker, new_state)
 
+    def confirm_hold(self, task: int, digest: bytes, worker: str) -> None:
+        """An execution has read the output. If the hold was dropped meanwhile, the worker may have deleted it since."""
+        if (state := self._states[self._find_row(task, digest)].get(worker, 0)) != _HELD | _COMPLETE:
+            self.add_hold(task, digest, worker, is_complete=bool(state & _HELD))
+
     def _compact_task_list(self, worker: str) -> "array[int]":
         present = self._rows.select_present(self._held_tasks.get(worker, ()))
         tasks = self._held_tasks[worker] = array("i", dict.fromkeys(present))

@@ -47,3 +47,16 @@ def test_holds_are_listed_once_after_many_releases(index):
         index.drop_holds([task] if task % 1000 else [])
     assert len(index._held_tasks["a"]) < 2000
     assert index.list_holds("a") == [(task, DIGEST) for task in range(0, 5000, 1000)]
+
+
+def test_report_of_a_reader_does_not_restore_a_copy_that_was_dropped_meanwhile():
+    workers = {name: Mock(is_responsive=True) for name in "ab"}
+    index = ReplicaIndex(KEY, Mock(workers=workers), Mock(), lambda: 0)
+    for name, worker in workers.items():
+        worker.name = name
+        index.add_hold(0, DIGEST, name, is_complete=False)
+    index.drop_worker_holds("a", [(0, DIGEST)])
+    for name in workers:
+        index.confirm_hold(0, DIGEST, name)
+    assert index.list_holders(0, DIGEST) == ["b"]
+    assert index.list_holds("a") == [(0, DIGEST)]
