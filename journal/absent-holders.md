@@ -1,6 +1,6 @@
 # How long to wait for absent holders
 
-[Lost racks](lost-racks.md) has since replaced the idle slots in this rule by all slots.
+[Lost racks](lost-racks.md) has since replaced the idle slots in this rule by all slots, and [revocable outputs](fleet-size.md#a-lost-rack) no longer wait for their chain.
 
 ## Problem
 

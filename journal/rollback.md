@@ -129,6 +129,8 @@ With a load average of 60 to 75, the last two took 65 to 112 ms and 104 to 121 m
 | A worker answered when it had asked for the kill. | It answers when the process tree is gone. |
 | A partition that had nothing running when the cascade reached it reported 0. | The time at which it learned is a lower bound. |
 
+[fleet-size.md](fleet-size.md#containment) has the stages of a revocation on separate machines.
+
 ## Choice
 
 The broadcast for hubs, and the cascade for everything else. Only the broadcast meets 100 ms, but it costs two messages per worker

@@ -1,11 +1,21 @@
 # A mount for each of 6,000 samples blocked the scheduler
 
-A model-run check of the schedulers found this. A job of priority 10 with three instant tasks had not ended after 82 s, of which the scheduler computed for 77. It is open.
+A model-run check of the schedulers found this. A job of priority 10 with three instant tasks had not ended after 82 s, of which the scheduler computed for 77.
 
-**Cause.** Three places were quadratic in the number of trees: the ranking of donors, the list of trees to copy, and the description of errors in every status. The first was repeated for each 256 pins. Fixing only it, as the finder's stack samples suggested, moved the 80 s to the status.
+**Cause.** Each set of mounts was a size class, which every step of the dispatcher and every check for shortages visited. Trees were pinned 256 at a time, and each batch chose all remaining donors again and sent every worker all trees.
+Three further places had been quadratic in the number of trees, and a fourth on the worker.
 
-**Fix.** Each is linear now, which is not enough. While the trees are being scanned, the small job takes 3 to 6 s; once pinning starts, it still had not ended after 82 s.
+**Fix.** Mounts that no worker's eligibility and no refusal can tell apart are one class (`JobTools.classify_mounts`). An error still names the task's own mount. The donors are chosen once for all batches, the workers hear of them after the last,
+and exchanges with the workers are spaced by their cost.
 
-**What remains.** Each set of mounts is a size class. Every step of the dispatcher and every check for shortages visits all of them, and each batch of pins rebuilds them. Classes with the same eligible workers would have to be merged. Mounting the parent directory avoids the problem.
+| On a busy machine | The scheduler's CPU time during the slowest small job |
+| --- | --- |
+| The quadratic places alone | It had not ended after 82 s. |
+| And merged classes | 31 and 49 s, while the trees were pinned |
+| And one choice, with spaced exchanges | 2 s; every small job took 1 to 4 s, for 300 s |
 
-**Tests.** `tests/simulation/test_many_mounts.py` counts executed lines for 40 and 160 mounts.
+**Cost.** With 6,000 mounts on two workers, an exchange waits 1.4 s for the previous one.
+
+**What remains.** An exchange still visits each tree of each worker, which was not measured with thousands of mounts on hundreds of workers. The large job itself committed only 5 tasks a second on 4 slots, before the worker's quadratic lookup was fixed.
+
+**Tests.** `tests/simulation/test_many_mounts.py`.
