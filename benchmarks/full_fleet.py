@@ -403,9 +403,7 @@ def main():
         print_interval(fleet, totals - previous, arguments.interval)
         previous = totals
         if totals["commits"] == fleet.compiled.manifest.task_count:
-            print(
-                f"the night took {fleet.committed_at - SUBMISSION_S:.1f} s, and recomputed {totals['recomputed']} outputs"
-            )
+            print(f"the night took {fleet.committed_at - SUBMISSION_S:.1f} s; recomputed: {totals['recomputed']}")
             break
     print_rollbacks(fleet)
 
