@@ -10,6 +10,7 @@ from forerun.messages.worker import AUDIT, MIN_HORIZON_S, PRIMARY, URGENT_HORIZO
 from forerun.placement.batches import Batcher, Subqueue
 from forerun.placement.demands import Backlog, Backlogs
 from forerun.placement.disk import DiskPressure
+from forerun.placement.loads import MAX_INSTANT_S
 from forerun.placement.selection import Candidates, Request
 from forerun.placement.shortlist import Shortlist
 from forerun.placement.tables import Partition, PlacementTables
@@ -145,7 +146,8 @@ class Dispatcher:
         demand = DemandKey(rank, partition_key, is_urgent, *size, key.size.resources)
         if outdated := self._outdated_subqueues.get(key):
             return Subqueue(key, partition, demand, candidates, outdated.duration_s, outdated.max_duration_s)
-        return Subqueue(key, partition, demand, candidates, self._loads.mean_duration_s or inf)
+        # Its first task may be of an unknown step, which needs a grant. Launched as an instant one, it would only wait.
+        return Subqueue(key, partition, demand, candidates, max(self._loads.mean_duration_s or inf, MAX_INSTANT_S))
 
     def _rank_subqueue(self, subqueue: Subqueue) -> tuple[Rank, float, int, float]:
         """The job that uses the fewest slots goes first. The sort is stable, so audits keep their order."""
