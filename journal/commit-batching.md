@@ -2,7 +2,7 @@
 
 A partition commits verified tasks in log entries, one in flight at a time, of at most 8,192 tasks. Each entry costs a blob on a
 majority of stores and an etcd transaction. Appending as soon as the previous entry is confirmed batches by itself, but keeps the
-stores busy at any load. `MIN_LINGER_S` sets the shortest interval between a busy partition's entries.
+stores busy at any load. `MIN_LINGER_S` sets the shortest interval between a busy partition's entries. [Rounds](write-rounds.md) have since bounded the whole cluster's rate.
 
 ## Results
 

@@ -40,7 +40,7 @@ None of these has been reproduced, unless it says so. The possible losses come f
 - `SyncCheckpoints` has no epoch, so a replaced owner could drop its successor's checkpoints. This was [reproduced and fixed](bugs/replaced-owner-drops-successors-checkpoint.md).
 - Reuse may take two trees for equal while one host still has an earlier large file of the same size.
 - An offline change from a backup, with no scheduler running, probes only the backup's addresses, and its `store.json` may lack the bucket. `renew` completes a pending move without asking whether a majority serves.
-- Inline results may use up the reserve that the commit which frees cuts needs. An entry above 2 MiB may abandon its partition in a loop. The first was [reproduced](bugs/inline-results-use-up-reserve.md).
+- Inline results may use up the reserve that the commit which frees cuts needs. An entry above 2 MiB may abandon its partition in a loop. The first was [reproduced](bugs/inline-results-use-up-reserve.md), and the second [fixed](bugs/large-summary-abandons-partition.md).
 - An outage of a source's filesystem in which `statvfs` still answers may fail tasks. Abandoned reads may block a job's healthy sources.
 - `retry` of an open job reloaded every partition, and earlier append lists stayed ([both fixed](many-appends.md)). Quarantine and throttling learn for each append separately. Freeing a job of 100 appends from the bucket once took 112 s.
 - One job's lost blobs once made `status --find` fail for all jobs. On a cluster with many other tests' jobs, the dashboard's search once gave no answer in 180 s, for an unknown reason. A refused `DeleteObject` is only logged.

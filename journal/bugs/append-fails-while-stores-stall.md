@@ -12,7 +12,7 @@
 | Always wait 5 minutes | A stopped cluster or a wrong address would look like a hang. |
 | Wait only after the first answered request, as `wait` does | An append that begins during the stall would still fail. |
 | Repeat the whole append | Its job file may be a pipe, which would be empty the second time. |
-| The same rule for a first submission | Its 10 s are documented in a release. It still exits 3, and is safe to repeat with `--job-id`. |
+| The same rule for a first submission | Its 10 s are documented in a release. It has since got [a narrower rule](first-submission-fails-while-stores-stall.md). |
 
 **Cost.** None without an outage. If all stores stop during an append, the error comes after 20 s instead of 10 s. The reads of an append with `--reuse` are not repeated.
 
