@@ -101,6 +101,19 @@ The same VMs, median of seeds 1-5, each seed's two runs on one VM. None of these
 | `mesh`, 600 slots | 100.9 s, 21.8% | 97.7 s, 20.2% |
 | `storm`, 600 slots | 42.2 s | 42.7 s |
 
+## A regression of `mixed` that was not found
+
+`mixed` was thought to be 3.8% slower than at 2a12099. Seconds for seeds 1, 2 and 3, one run each:
+
+| | 2a12099 | 9b454f4a | Later on the day of 9b454f4a |
+| --- | --- | --- | --- |
+| `python -m experiments.slots.simulate mixed --seed N`; at 2a12099 without its check of retained blobs | 87.3, 84.1, 81.2 | 83.1, 85.0, 83.5 | 88.2, 84.5, not run |
+| Real processes, these six clusters at once on the dedicated machine | 87.6, 88.0, 85.1 | | 88.0, 88.9, 88.3 |
+| The same with three clusters at once, at 8c98e6bd | | | 84.5, 85.6, 82.1 |
+
+The two releases have the same mean in simulated time, and keep the same 525 to 575 slots busy until the last tasks launch. One seed moves by up to 5 s between commits, in either direction, and all of it arises in the last 20 s,
+where a changed schedule draws other failures of late audits. On real processes the mean is 1.7% higher, and the schedulers use 4% more CPU time. Three pairs cannot tell that from the tail's noise, so nothing was changed.
+
 ## The rules in 0.5.0
 
 ### Launch order

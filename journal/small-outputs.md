@@ -115,6 +115,62 @@ It also keeps up to 910,000 verified attempts, so a scheduler needs 1,268 B per 
 
 The [earlier attempts](overhead-per-event.md#16-kib-outputs) gained 4 to 6%. The target needs 30% less CPU time in all, and 40% less in a scheduler, so it needs a cheaper record of a small output, and not another local change.
 
+### The schedulers were the limit
+
+`nightly --output-bytes 16384 --workers 24 --slots 25 --seed 4` on the dedicated machine, in this order. The last ledger's 2,000,417 digests equal those of a sequential evaluation; the other two were not exported.
+ab7052bb also has the stores' rounds of writes and the bounded steps, so the gain is not that of this section alone.
+
+| | Seconds | CPU µs per task: workers | Schedulers | Stores and etcd | Machine's CPU seconds; withheld |
+| --- | --- | --- | --- | --- | --- |
+| ab7052bb, with the workers' first hash of the host | 146.6 | 1,075 | 366 | 117 | 3,180; 28 |
+| 9b454f4a | 180.3 | 1,120 | 507 | 170 | 3,627; 3 |
+| ab7052bb | **139.5** | 1,061 | 367 | 110 | 3,101; 2 |
+
+The conclusion above, that the machine's cores are the limit, was wrong. A timeline of 9b454f4a has 22 of 32 cores busy, the workers at 0.6 of a core, and the busiest scheduler at 0.9 throughout. Partitions advance in step, so that one sets the pace.
+
+A tenth of the job on 3 workers, beside 9f95422 at load 260, showed where the loss since then lay: schedulers went from 374 to 499 µs per task, stores from 218 to 407, and workers only from 984 to 1,031.
+In the scheduler's profile, planning commits took 55 µs, and building entries, which now have each row twice, 45 µs. Both belong to the durable frontier. The 961 commits were not bisected.
+The largest item was older: since grants replaced shares, each execution with an input had its own search for a worker, at 93 µs per task.
+
+Each row is the first 40 s of the full job, without its start. The host's other tenants matter more than most changes, so the seconds that it withheld are listed.
+
+| Change | Executions a second | Scheduler µs per execution | Withheld |
+| --- | --- | --- | --- |
+| None (5bbdf27e) | 24,000 | 267 | 36 |
+| An output's task, digest and size stay unpacked; a change of replicas is one lookup; a delayed audit's inputs are recorded once; consumed outputs are released per batch, not in a message each | 25,500 | 239 | 31 |
+| **And under a backlog, an attempt joins a batch whose worker has its inputs** (4227b70c) | 38,100 | 174 | 8 |
+| And transfers no longer halve the horizon of very short executions (2217ac5a) | 40,300 | 140 | 1 |
+| Later, with at most 128 searches in a step (d3b224db) | 20,900 and 25,700 | 201 and 175 | 100 and 143 |
+| The same without that limit, alternated with it | 32,600 and 33,600 | 164 and 166 | 112 and 75 |
+
+- In simulated time, joining a batch cut the searches for 4,800 executions from 4,791 to 423, with the same duration, and 244 instead of 235 tasks left their inputs' workers (`test_small_output_cost.py`).
+- The long horizon took the full job from 159.4 to 149.9 s, and the schedulers from 459 to 406 µs per task, while the host withheld 109 and 37 s. It costs a third more transfers.
+- With the limit on searches, the schedulers used between 0.3 and 1.0 of a core instead of 0.6 to 0.9. Probably a busy one held the grants of many workers for several steps. A search for a very short execution now counts as a sixteenth.
+  Without any limit, one step blocked the event loop for 1.1 s.
+- The unpacked fields cost about 100 B per task: 1,017 and 1,041 B instead of 926 B.
+
+| Wrong guess or failed option | Evidence |
+| --- | --- |
+| The fifth power of a partition's share hands every worker to the slowest scheduler. | The first power took 165.4 s, and the fifth 162.7 s, both with the limit on searches. |
+| One scheduler had three partitions and another one. | Every sample of `status` showed two each. |
+| Huge pages for the heap (`PYTHONMALLOC=malloc`, `glibc.malloc.hugetlb=1`) | Undecided: the host withheld 311 and 400 s during those two runs. |
+| A slice on a busy machine can rank these changes. | It showed 480, 486 and 477 µs per task for the first three rows. A scheduler that is not the limit spends what it saves on more and smaller steps. |
+| One buffer for reads from packs, and fewer temporary objects for each execution (c4e9e7ad, 7e594a05) | Kept, but not resolved by themselves. With the batched releases, workers fell by 4 to 5%. |
+
+Other sizes neither gain nor lose measurably, because a scheduler is not their limit. One run each on a busy machine, with 3 workers of 25 slots and `--audit-delay-scale 0.3`:
+
+| Seconds | 9b454f4a | Now |
+| --- | --- | --- |
+| 1 KiB, 600 samples | 13.7 | 13.7 |
+| 256 KiB, 60 samples | 16.2 | 16.3 |
+| 1 MiB, 20 samples; then seeds 4 to 6 under `nice` | 16.6; 19.9, 12.5, 14.1 | 19.1; 16.6, 14.6, 14.7 |
+| `lab --samples 40` on 3 workers of 2 slots, with the default delays | 82.4 | 82.5 |
+
+That run of `lab` transferred 2.4 GB instead of 1.8 GB. In simulated time on 60 workers, two seeds fetch 37.9 and 31.5 GB with the joining of batches and the long horizon, and 38.1 and 31.0 GB without them.
+
+**What stands in the way of 100 s.** The job still uses 3,100 CPU seconds, which is 97 s of all 32 cores, and about 20 s of start and tail use few of them. Workers are 68% of that. By `perf`, 42% of a worker's time is in libcrypto, for the task's own hash and the checks of digests,
+37% is the interpreter, and 14% the kernel. No function of the scheduler has more than 6% by itself. In the last 15 s, the busiest store uses 0.7 to 0.8 of a core for the 40,000 reports.
+
 ### The inline limit
 
 With 4 KiB outputs the schedulers held every value, and the log got every value that a consumer still needed. A lower limit for
