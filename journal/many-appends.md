@@ -58,7 +58,8 @@ Each row was the top of a profile when it was changed.
 
 A cache of the decoded owners would take 0.13 ms. It was not built, because a flipped bit would then outlive the read that verifies the record. Owners in records of their own would take none, and need a new format.
 
-We guessed that unplaced audits of many jobs pile up in the dispatcher, which is 75% of a scheduler while 2,000 jobs drain. They did not: a step saw at most 21, beside 200 partitions that had just reported.
+With these changes 2,000 jobs ended in about 37 s instead of 110 s, and we took the dispatcher's 75% of a scheduler for the cost of large steps. Only with throttled nodes did it turn out
+that [the faster loads had made things worse](bugs/queued-jobs-saturate-schedulers.md). Our first guess there, that unplaced audits pile up, was wrong: a limit on them changed nothing.
 
 ## Lists
 

@@ -97,4 +97,42 @@ We expected that to bring an append to the 0.7 s that the target needs. During t
 The remainder was not traced. The last append is followed by 40 s of tail, so the appends must end by 140 s.
 
 Each append also costs time in proportion to the partitions before it. For appends 751 to 1,000 of two tasks each, a scheduler used 26.6 CPU seconds, and 15.5 once a changed assignment no longer woke
-the settled partitions (one run each, on a busy machine). With 500 settled partitions an idle scheduler uses a fifth of a core. Unloading those without kept outputs was not tried.
+the settled partitions (one run each, on a busy machine). With 500 settled partitions an idle scheduler used a fifth of a core. [Most of that work is gone](many-appends.md).
+
+## A second attempt at `panel` in appends
+
+The full size was not timed, and the target stays open. These are single runs on a busy machine.
+
+At a tenth of the size, appends cost no time but much CPU. `run.py panel --samples 40 --seed 5201 --workers 3 --slots 4 --schedulers 2`, from Python:
+
+| Submission | Total | CPU seconds of schedulers; stores | Written by workers |
+| --- | --- | --- | --- |
+| One file | 140.6 s | 17; 29 | 12.9 GB |
+| `--appends 40` | 140.8 s | 60; 77 | 18.8 GB |
+| The same, with rounds of at most 4 writes for a job | 141.9 s | 60; 70 | 19.4 GB |
+
+So the order is not what makes the full night longer. We think that it is the machine, whose cores and disk the nodes share. The simulator agrees on the order, and now finishes:
+`-m experiments.slot_trace.simulate panel --samples 100 --workers 3 --slots 8 --schedulers 4 --appends 50`. A changed schedule draws other failures, which moves a night by several seconds.
+
+| Variant | Night | Log entries | Mean GB on workers |
+| --- | --- | --- | --- |
+| One file | 141.8 s | 1,092 | 1.8 |
+| Appends, before writes had rounds | 142.8 s | 7,194 | 2.3 |
+| With rounds | 147.5 s | 5,911 | 2.3 |
+| At most 2 writes of a job in a round; at most 1 | 139.0 s; 147.5 s | 4,165; 2,495 | 2.4; 2.3 |
+| 2, and the oldest append weighs 2 times the newest; 5 times | 141.8 s; 143.0 s | 4,074; 3,988 | 2.3; 2.5 |
+
+We expected those weights to stagger the appends like the groups of one file. They did nothing for the held bytes, and were not kept. A likely reason is that most appends have no running task, so their shares tie.
+
+Each running append logs its launches within a second, so the entries grow with the appends. A round now takes a job's 4 oldest deferred writes, which bounds them at 64 a second for the cluster.
+A tenth of the night hardly reaches that, and 200 appends would ask for 200 or more. A lower bound would delay the commits of thousands of running appends by minutes.
+
+One append of one task, on a cluster with 2 schedulers. The versions ran one after the other, with medians of 30 and 7 appends:
+
+| Earlier appends | Python before; after | Its CPU | Command line before; after | Its CPU |
+| --- | --- | --- | --- | --- |
+| 0 | 37; 40 ms | 10; 11 ms | 550; 506 ms | 456; 454 ms |
+| 400 | 51; 35 ms | 17; 11 ms | 694; 533 ms | 490; 479 ms |
+
+The command line is still bound by its start: numpy takes 58 ms of the imports, and typer with pydantic about 90. No module of forerun stands out. 200 processes in sequence cannot meet the target
+while each takes over 0.7 s beside a night. Several clients may append at once.
