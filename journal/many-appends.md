@@ -28,6 +28,9 @@ Most of the work was finding what else a finished partition did:
 | Its tasks in the metrics and in the dashboard's levels. We missed both at first. | From its summary; from its graph |
 | Answered a subscription, or refused it until the next tick | The owner holds the subscription. 4,096 would otherwise be repeated every 20 ms. |
 
+The simulator's random open jobs rarely have a dormant partition: 4 in 100 seeds. With extra pauses and restarts of schedulers before the appends, 400 seeds from 1000020000 on had 496.
+Seven failed only the check that a run without faults has no takeover, which did not know of those restarts.
+
 A loaded partition subscribes to all of its producers, even if it needs nothing. So a failed task, whose survey asks the 16 partitions before it, can wake a cohort step and thereby every sample.
 That took 5 CPU seconds of each scheduler in the background, and was left: without the subscription, a recomputation could not ask for its inputs.
 
