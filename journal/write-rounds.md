@@ -70,8 +70,25 @@ The last three rows include the group commit and the changes to the index below.
 On separate machines, late in the night, 6% of a store's samples counted the bytes of all cuts, once a second, and 7% deleted freed cuts, row by row. Both hold the index's lock.
 The count now lasts 30 s while all cuts together take under a quarter of the free space, because no rule can refuse one then. A deletion is one statement, and lists a pack's rows only if it will compact it. Their gains were not measured separately.
 
+## On separate machines
+
+The target is missed. These are single runs of the whole central night on 72 virtual machines, whose system calls cost much more, before any fault:
+
+| Commit | Cores of a store's main process | What bounded the commits |
+| --- | --- | --- |
+| 8354c4c6 | 1.15 to 1.35 | The stores' CPU |
+| 2a5f82b5, with urgent exports | 0.52 to 0.84 | [The uploads of one store](bugs/objects-queue-on-one-store.md) |
+| ab519558 | 0.62 to 0.90, and 0.11 to 0.28 before the first commit | Objects kept up. While commits caught up after a fault, the stores used 0.7 to 1.1 cores. |
+
+The last run's profile counts the samples of threads that are not idle, so it includes waits for the disk. Writing what the fetchers return has 22%, sockets and TLS 18%, objects 6%, and lookups in the index 5%. Most of the rest is threads waking up.
+One store took 2 to 5 s on average for an entry's blobs and another 0.1 to 0.3 s, for a reason that we did not find.
+
+A fetcher passed on its replies every 30 ms, and the workers' latency spreads a round over most of a second, so the rounds did not merge those writes. It now waits up to 0.24 s while further replies are due.
+In a model of one fetcher with 150 blobs a round from 200 workers, that cut the writes from 17.6 to 3.4 a second, and raised a blob's mean latency from 0.16 to 0.28 s. The night was not repeated with it.
+
 ## What remains
 
+Half a core probably needs the objects out of the main process: each has two signatures and three requests of its own. Halving `ROUNDS_PER_S` would halve the remaining requests, at twice the delay; neither was tried.
 On one machine, a store without commits uses about 0.1 core for 16 schedulers: each second it answers 64 heartbeats, 16 reports, 32 polls of checkpoints and up to 80 probes. The polls still grow with the partitions.
 An object costs one store 3 to 4.5 ms, of which botocore's two signatures are about a third.
 Graphs whose audits are shorter than their rounds keep their awaited writes urgent, and can still saturate the stores.

@@ -17,7 +17,7 @@ from forerun.net.listener import Listener
 from forerun.net.rpc import RpcServer
 from forerun.net.tls import Role
 from forerun.store.disk.write_queue import DiskError
-from forerun.store.fetchers import pool
+from forerun.store.fetchers import pool, process
 from forerun.store.replica import BURST_BLOB_COUNT, Replica
 from tests.harness.blob_files import list_blobs
 from tests.harness.coroutines import run_async, wait_until
@@ -181,3 +181,19 @@ async def test_failed_flush_is_not_acknowledged(tmp_path, monkeypatch):
         with pytest.raises(DiskError, match="Input/output error"):
             await store.pull_blobs(BURST)
         assert await store.storage.find_missing_digests(BUCKET, BURST) == list(BURST)
+
+
+@run_async
+async def test_replies_share_a_result_while_further_ones_are_due(monkeypatch):
+    monkeypatch.setattr(process, "_MAX_RESULT_LINGERS", 10**6)
+    sender, results, unanswered = process._ResultSender(None), [], create_blobs(1, 2, 3)
+    monkeypatch.setattr(sender, "_send_result", lambda result, data: results.append(len(result.extents)))
+    sender.add_entry(BUCKET, *unanswered.popitem())
+    sending = asyncio.create_task(sender.send_results(lambda: bool(unanswered)))
+    while unanswered:
+        await asyncio.sleep(2 * process._RESULT_LINGER_S)
+        sender.add_entry(BUCKET, *unanswered.popitem())
+
+    await wait_until(lambda: results)
+    sending.cancel()
+    assert results[0] == 3

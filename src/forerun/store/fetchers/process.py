@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 from collections import defaultdict, deque
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from hashlib import sha256
@@ -34,6 +35,7 @@ _MAX_REQUEST_BLOBS = 256
 _EFFICIENT_REQUEST_BLOBS = 8
 _REQUEST_INTERVAL_S = 0.25
 _RESULT_LINGER_S = 0.03
+_MAX_RESULT_LINGERS = 8  # While further replies are due. Each result costs the store a flush and an index transaction.
 
 
 @dataclass
@@ -71,15 +73,12 @@ class _ResultSender:
         self.add_entry(bucket, digest, None)
         self._batches[bucket].failed_addresses.add(address)
 
-    async def send_results(self) -> NoReturn:
+    async def send_results(self, expects_entries: Callable[[], bool]) -> NoReturn:
         while True:
-            for event, timeout_s in (
-                (self._has_entries, FETCHER_HEARTBEAT_INTERVAL_S),
-                (self._is_full, _RESULT_LINGER_S),
-            ):
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(timeout_s):
-                        await event.wait()
+            await _wait_for_event(self._has_entries, FETCHER_HEARTBEAT_INTERVAL_S)
+            for _ in range(_MAX_RESULT_LINGERS):
+                if await _wait_for_event(self._is_full, _RESULT_LINGER_S) or not expects_entries():
+                    break
             batches, self._batches, self._byte_count = self._batches, defaultdict(_Batch), 0
             self._has_entries.clear()
             self._is_full.clear()
@@ -103,6 +102,9 @@ class _WorkerQueues:
         self._tasks = tasks
         self._queues: dict[str, deque[tuple[str, bytes]]] = {}  # Address -> buckets and digests. Each has a task.
         self._request_limit = asyncio.Semaphore(_CONCURRENT_REQUESTS)
+
+    def has_requests(self) -> bool:
+        return any(self._queues.values())
 
     def add_request(self, request: FetchBlobs) -> None:
         for address, digests in request.digests.items():
@@ -136,16 +138,23 @@ class _WorkerQueues:
         return entries
 
 
+async def _wait_for_event(event: asyncio.Event, timeout_s: float) -> bool:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
+    return event.is_set()
+
+
 async def serve_requests() -> None:
     reader, parser, decoder = asyncio.StreamReader(), FrameParser(), msgpack.Decoder(FetcherConfig | FetchBlobs)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), os.fdopen(0, "rb"))
     sender = _ResultSender(socket.socket(fileno=os.dup(1)))
     async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(sender.send_results())
         while data := await reader.read(1 << 20):
             for message in map(decoder.decode, parser.parse_frames(data)):
                 if isinstance(message, FetcherConfig):
                     queues = _WorkerQueues(message, sender, tasks)
+                    tasks.create_task(sender.send_results(queues.has_requests))
                 else:
                     queues.add_request(message)
         raise ConnectionError("the store closed stdin")
