@@ -16,6 +16,7 @@ and exchanges with the workers are spaced by their cost.
 
 **Cost.** With 6,000 mounts on two workers, an exchange waits 1.4 s for the previous one.
 
-**What remains.** An exchange still visits each tree of each worker, which was not measured with thousands of mounts on hundreds of workers. The large job itself committed only 5 tasks a second on 4 slots, before the worker's quadratic lookup was fixed.
+**What remains.** An exchange still visits each tree of each worker, which was not measured with thousands of mounts on hundreds of workers. The large job itself stays slow: on 4 slots of a busy machine it commits 3 to 8 tasks a second after 2 minutes of scanning, against 190 with the parent directory as one mount.
+While trees are scanned and copied, every request and answer names all of them, which took 60% of a worker's event loop in one sample.
 
 **Tests.** `tests/simulation/test_many_mounts.py`.
