@@ -17,6 +17,7 @@ from forerun.job.compile.parser import StepColumnBuilder
 from forerun.job.compile.steps import assign_steps
 from forerun.job.format.codec import decode_graph, decode_names
 from forerun.job.format.limits import MAX_DECLARED_STEP_COUNT, MAX_DERIVED_STEP_COUNT
+from forerun.job.format.manifest import AppendList
 from forerun.scheduler.loading import _read_submission
 
 WORDS = ["".join(letters) for letters in itertools.product(string.ascii_lowercase, repeat=2)]
@@ -150,6 +151,6 @@ def test_scheduler_derives_the_steps_of_an_older_format():
         record = SimpleNamespace(manifest_digest=job.manifest_digest, appends_digest=b"")
         claim = SimpleNamespace(job=record, partition=partition)
         sink = SimpleNamespace(read_blob=read_blob, read_blobs=None)
-        manifest, _, graph, _ = asyncio.run(_read_submission(sink, claim, None))
+        manifest, _, graph, _ = asyncio.run(_read_submission(sink, claim, AppendList([], [], []), None))
         assert manifest.step_names == ["lane*", "qc1", "qc2"]
         assert graph.step_indices.tolist() == decode_graph(job.blobs[digest]).step_indices.tolist()
