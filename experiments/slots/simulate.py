@@ -26,7 +26,8 @@ from tests.simulation.worker import WorkerOptions
 def build_case(arguments):
     if arguments.case in CASES:
         return CASES[arguments.case](random.Random(arguments.seed))
-    tasks = list(Workload(arguments.case, arguments.samples, seed=arguments.seed).generate_tasks())
+    with patch("forerun.workloads.lab.convert_to_command", lambda task: task):  # The simulator runs no commands.
+        tasks = list(Workload(arguments.case, arguments.samples, seed=arguments.seed).generate_tasks())
     workers = MIXED_FLEET if arguments.case == "mixed" else [(arguments.slots, 1000)] * arguments.workers
     return Case(workers, 4, tasks, audit_failure_rate=0.005)
 
