@@ -61,6 +61,6 @@ A later night reads back as many bytes as it adds, which alone makes 1.5 times t
 and the rest was not traced. These runs set the least reread to 0, because their nights are far below 8 GiB. With the default, such nights would reread up to 8 GiB each. No run had 37,000 objects or 30 full nights.
 Rereading during the copy was not tried. A restore uses a fifth to a third of a core in the client, and its wait for the stores was not profiled.
 
-A restore now sends small blobs from memory to two stores, where one store used to copy them from the other.
+These restores sent small blobs [to two stores](bugs/restore-sends-packed-blobs-twice.md), which has been fixed since.
 
 Backups that 903259a, 9f95422, 2a12099 and 9b454f4a wrote with their own code, the last also in a bucket, were restored, extended and restored again with equal results. db27b0b had no backups.

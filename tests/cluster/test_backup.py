@@ -114,7 +114,8 @@ def test_follower_continues_with_a_job_that_a_restore_replaces(
 
 
 def test_blob_is_named_only_after_its_own_fsync(client, shared_cluster, tmp_path, monkeypatch, flushed_inodes):
-    client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", [{"id": "a", "synthetic": {}}])))
+    tasks = [{"id": "packed", "synthetic": {}}, {"id": "loose", "synthetic": {"output_bytes": 2 << 20}}]
+    client.wait(client.submit(write_job_file(tmp_path / "job.jsonl", tasks)))
     backup, fsync = tmp_path / "backup", os.fsync
 
     def fail_fsync(_):

@@ -114,6 +114,10 @@ def test_backup_replaces_objects_that_the_server_cannot_serve(
             monkeypatch.setattr(f"forerun.{module}.UNREADABLE_TIMEOUT_S", 0.01)
         assert client.backup(url).copied_blob_count == packed_count
         assert faults["checks"].removed.is_set() and client.backup(url).copied_blob_count == 0
+
+        faults |= {key: s3_proxy.add_fault("throttle", "GET", key) for key in s3_server.list_keys(s3_bucket, "blobs/")}
+        assert client.backup(url).copied_blob_count == 1  # The output. The other loose blobs are SavedJobs.
+        assert faults[get_blob_path(sha256(create_content("a")).digest())].removed.is_set()
         client.delete("job")
         client.restore(url, job_ids="job")
         assert [each.read_bytes() for each in client.iterate_results("job")] == [create_content("a")]

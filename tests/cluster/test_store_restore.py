@@ -137,7 +137,7 @@ async def test_backup_waits_for_no_other_file_system(tmp_path, monkeypatch):
 
 
 @run_async
-async def test_restore_sends_each_large_blob_once(tmp_path, monkeypatch):
+async def test_restore_sends_each_blob_once(tmp_path, monkeypatch):
     sent_digests, upload_blobs = [], BlobClient.upload_blobs
 
     async def record_upload(client, address, bucket, blobs):
@@ -146,7 +146,7 @@ async def test_restore_sends_each_large_blob_once(tmp_path, monkeypatch):
 
     async with run_stores(tmp_path) as cluster:
         writer = await cluster.claim_partition(await cluster.submit_job("job"))
-        for output_bytes in (2 << 20, 3 << 20, 2 << 20):
+        for output_bytes in (16, 3 << 20, 16):
             await writer.append_batch(output_bytes=output_bytes)
         await cluster.client.cancel_job("job")
         await back_up_sink(cluster.client, tmp_path / "backup")

@@ -191,8 +191,8 @@ class SinkBlobs:
         retained: Mapping[bytes, bytes | Path] | None = None,
         job_bucket: str | None = None,
     ) -> BlobSet:
-        """reused_digests are blobs of other jobs that this one refers to as well. Only a restored job has retained."""
-        bucket = get_submission_bucket(job_id, bucket_key)
+        """reused_digests are blobs of other jobs that this one refers to as well. retained is None unless restoring."""
+        bucket, is_restore = get_submission_bucket(job_id, bucket_key), retained is not None
 
         async def adopt_batch(digests: list[bytes]) -> None:
             request = PrepareUpload(bucket, digests, job_bucket)
@@ -208,8 +208,9 @@ class SinkBlobs:
             await retry_write(self._outage_timeout_s, partial(adopt_batch, digests))
 
         await run_for_each(adopt_with_retries, split_batches(reused_digests, MAX_BATCH_BLOBS), _STREAM_COUNT)
-        staged = await self._stage_blobs(bucket, blobs, reused_digests, job_bucket)
-        staged.staging = await self._stage_blobs(get_staging_bucket(bucket), retained) if retained else None
+        staged = await self._stage_blobs(bucket, blobs, reused_digests, job_bucket, is_restore)
+        if retained:
+            staged.staging = await self._stage_blobs(get_staging_bucket(bucket), retained, is_restore=True)
         return staged
 
     async def stage_append(
@@ -232,7 +233,7 @@ class SinkBlobs:
             blobs = await asyncio.to_thread(lambda: {key: blobs[key] for key in blobs if not is_large_file(blobs[key])})
         incomplete, is_any_lost = await self.find_incomplete_blobs(job, blobs)
         if incomplete:
-            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job))
+            upload = partial(self._upload_blobs, bucket, incomplete, get_result_bucket(job), is_restore=True)
             await retry_write(self._outage_timeout_s, upload)
         return is_any_lost
 
@@ -404,6 +405,7 @@ class SinkBlobs:
         blobs: Mapping[bytes, bytes | Path],
         adopted: Sequence[bytes] = (),
         job_bucket: str | None = None,
+        is_restore: bool = False,
     ) -> BlobSet:
         """Return blobs inline if they are small, and otherwise upload them to a majority. That has adopted already."""
         is_staging = bucket == get_staging_bucket(bucket)  # A full store refuses inline blobs even if it has them.
@@ -413,14 +415,22 @@ class SinkBlobs:
         if len(digests) > MAX_LISTED_UPLOADS:
             contents = map(UPLOAD_LIST_FORMAT.encode, split_batches(digests, MAX_LISTED_UPLOADS))
             lists = {sha256(data).digest(): data for data in contents}
-        upload = partial(self._upload_blobs, bucket, {**blobs, **lists}, "", job_bucket)
+        upload = partial(self._upload_blobs, bucket, {**blobs, **lists}, "", job_bucket, is_restore)
         await retry_write(self._outage_timeout_s, upload)
         return BlobSet(upload_lists=list(lists)) if lists else BlobSet(uploaded=digests)
 
     async def _upload_blobs(
-        self, bucket: str, blobs: Mapping[bytes, bytes | Path], result_bucket: str, job_bucket: str | None = None
+        self,
+        bucket: str,
+        blobs: Mapping[bytes, bytes | Path],
+        result_bucket: str,
+        job_bucket: str | None = None,
+        is_restore: bool = False,
     ) -> None:
-        """A store skips the blobs of which the job of result_bucket has an intact copy, and those in job_bucket."""
+        """A store skips the blobs of which the job of result_bucket has an intact copy, and those in job_bucket.
+
+        Files are sent once. So are blobs in memory if is_restore, since they are then results and not just metadata.
+        """
         # The first majority to answer receives the upload, and another store replaces one that fails.
         upload_limit = asyncio.Semaphore(self._pool.majority)
         preferred_links = self._pool.rank_links()[: self._pool.majority]  # An EarlyUploader has supplied these.
@@ -442,7 +452,7 @@ class SinkBlobs:
                 """A file that is being sent to another store is copied from there, if that succeeds."""
                 others = {digest: file_uploads[digest] for digest in digests if digest in file_uploads}
                 own, ended = [digest for digest in digests if digest not in others], asyncio.Event()
-                file_uploads.update((digest, ended) for digest in own if isinstance(blobs[digest], Path))
+                file_uploads.update((digest, ended) for digest in own if is_restore or isinstance(blobs[digest], Path))
                 try:
                     await send_blobs(own)
                 finally:

@@ -459,7 +459,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
         upload takes the large files, apart from metadata_digests.
         """
         check_job_id(job_id)
-        retained = retained or {}
+        is_restore, retained = retained is not None, retained or {}
         staged: BlobSet | None = None
         job: JobRecord | None = None
         names: dict[bytes, str] = {}
@@ -487,7 +487,7 @@ class SinkClient(AbstractAsyncContextManager["SinkClient"]):
                     bucket_key,
                     {key: each for key, each in blobs.items() if key not in names} | object_list,
                     [each for each in reused_digests if each not in names],
-                    {key: each for key, each in retained.items() if key not in names},
+                    {key: each for key, each in retained.items() if key not in names} if is_restore else None,
                 )
                 request = replace(build_request(staged, reply, objects), shared_job_keys=_list_shared_job_keys(upload))
                 try:
