@@ -13,6 +13,7 @@ from tests.harness.backups import unpack_blobs
 from tests.harness.support import TIMEOUT_S, wait_until, write_job_file
 
 RESULT_COUNT = 200
+REQUEST_ATTEMPT_COUNT = 3  # Of one call of S3Client.
 
 
 def list_tasks(prefix, count=RESULT_COUNT):
@@ -98,6 +99,33 @@ def test_damaged_packs_are_repaired_and_lose_no_other_blob(own_client, tmp_path)
     damage_content(expected["job9"])
     with pytest.raises(InvalidInputError, match=rf"blob {sha256(expected['job9']).hexdigest()} in .*/packs/.* damaged"):
         restore_outputs(client, root, "job")
+
+
+def test_restore_waits_only_for_unserved_packs_that_it_needs(
+    own_client, s3_proxy, s3_server, s3_bucket, tmp_path, monkeypatch
+):
+    def count_reads(keys):
+        return [sum(each.method == "GET" and each.key == key for each in s3_proxy.requests) for key in keys]
+
+    client, url = own_client, f"s3://{s3_bucket}"
+    expected = run_job(client, tmp_path, "job")
+    client.backup(url)
+    keys = s3_server.list_keys(s3_bucket, "packs/")
+    for key in keys:
+        s3_proxy.add_fault("throttle", "GET", key + "$", count=REQUEST_ATTEMPT_COUNT + 1)
+    assert restore_outputs(client, url, "job") == expected
+
+    s3_proxy.remove_faults()
+    for key in keys:
+        s3_proxy.add_fault("throttle", "GET", key)
+    with monkeypatch.context() as patch:
+        patch.setattr("forerun.sink.backup_prefix.UNREADABLE_TIMEOUT_S", 0.01)
+        patch.setattr("forerun.sink.backup_packs.PACK_BYTES", 15 << 20)  # The new pack has another name.
+        assert client.backup(url).copied_blob_count > RESULT_COUNT
+    s3_proxy.requests.clear()
+    monkeypatch.setattr("forerun.s3.prefix.OUTAGE_TIMEOUT_S", 1)
+    assert restore_outputs(client, url, "job") == expected
+    assert max(count_reads(keys)) <= REQUEST_ATTEMPT_COUNT
 
 
 def test_backup_without_packs_is_repaired_extended_and_restored(own_client, tmp_path):

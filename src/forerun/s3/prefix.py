@@ -324,12 +324,12 @@ def _check_source(location: S3Location, digest: bytes, expected_digest: bytes) -
 
 
 async def _retry(operation: Callable[[], Awaitable[T]], timeout_s: float | None = None) -> T:
-    first_failed_at = None
+    first_failed_at, timeout_s = None, OUTAGE_TIMEOUT_S if timeout_s is None else timeout_s
     while True:
         try:
             return await operation()
         except TransientS3Error:
             first_failed_at = first_failed_at or time.monotonic()
-            if (outage_s := time.monotonic() - first_failed_at) >= (timeout_s or OUTAGE_TIMEOUT_S):
+            if (outage_s := time.monotonic() - first_failed_at) >= timeout_s:
                 raise
         await asyncio.sleep(min(0.1 + outage_s, _MAX_RETRY_DELAY_S) * random.random())

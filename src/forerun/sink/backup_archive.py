@@ -45,8 +45,11 @@ class BackupArchive(ABC):
         """Return their names, newest first."""
 
     @abstractmethod
-    async def read_file(self, path: str) -> bytes:
-        """Return the content, which may be damaged, or no bytes if the file is missing or unreadable."""
+    async def read_file(self, path: str, is_required: bool = True) -> bytes:
+        """Return the content, which may be damaged, or no bytes if the file is missing or unreadable.
+
+        Unless is_required, a reader of the archive does not retry a file that the server fails to serve.
+        """
 
     @abstractmethod
     async def write_file(self, path: str, data: bytes) -> None:

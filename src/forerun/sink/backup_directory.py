@@ -55,7 +55,7 @@ class BackupDirectory(BackupArchive):
         paths = sorted(self.root.glob(f"{directory}/*"), key=lambda path: -path.lstat().st_mtime_ns)
         return [path.name for path in paths]
 
-    async def read_file(self, path: str) -> bytes:
+    async def read_file(self, path: str, is_required: bool = True) -> bytes:
         try:
             data = await run_blocking((self.root / path).read_bytes)
         except OSError:

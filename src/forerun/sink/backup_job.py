@@ -71,6 +71,7 @@ class JobArchive:
         return await self._archive.select_damaged(await self.packs.select_damaged(digests))
 
     async def select_present(self, digests: Collection[bytes]) -> set[bytes]:
+        await self._load_deferred_tables(digest for digest in digests if digest not in self.packs.sizes)
         packed = self.packs.sizes.keys() & digests
         return packed.union(await self._archive.measure_blobs(set(digests) - packed))
 
@@ -86,6 +87,7 @@ class JobArchive:
 
     async def split_blobs(self, digests: Collection[bytes]) -> list[list[bytes]]:
         """Return at least one batch. open_blobs needs little memory and disk space for each."""
+        await self._load_deferred_tables(digest for digest in digests if digest not in self.packs.sizes)
         groups = self.packs.group_digests(digests).values()
         batches, packed_bytes = await self._archive.split_blobs(set(digests).difference(*groups)), 0
         for group in groups:
@@ -144,9 +146,23 @@ class JobArchive:
     async def _read_packed_blobs(self, digests: Collection[bytes], consume: BlobConsumer) -> set[bytes]:
         """Return those of digests that must be read as loose blobs."""
         loose = await self.packs.read_blobs(digests, consume)
+        if await self._load_deferred_tables(loose):
+            loose = await self.packs.read_blobs(loose, consume)
         if damaged := await self._archive.select_damaged(self.packs.sizes.keys() & loose):
             raise DamagedBackupError(f"{self.packs.describe_location(min(damaged))} is missing or damaged")
         return loose
+
+    async def _load_deferred_tables(self, unpacked_digests: Iterable[bytes]) -> bool:
+        """Wait for the unserved tables only if a blob is not loose either, since a backup may have replaced them.
+
+        Return whether the tables were loaded again.
+        """
+        if not self.packs.has_deferred_tables:
+            return False
+        digests = set(unpacked_digests)
+        if is_missing := len(await self._archive.measure_blobs(digests)) < len(digests):
+            await self.packs.load_tables(is_required=True)
+        return is_missing
 
 
 async def read_saved_job(archive: BackupArchive, digest: bytes) -> SavedJob:

@@ -31,6 +31,7 @@ BlobConsumer = Callable[[dict[bytes, bytes]], Awaitable[None]]
 class JobPacks:
     def __init__(self, archive: BackupArchive, identity: JobIdentity) -> None:
         self.sizes: dict[bytes, int] = {}  # Of every blob that a table lists.
+        self.has_deferred_tables = False  # A call of load_tables with is_required may find more.
         self._archive = archive
         self._directory = f"packs/{sha256(msgpack.encode(identity)).hexdigest()[:32]}"
         self._tables: dict[bytes, _Table] = {}  # By the pack's digest, newest first.
@@ -40,7 +41,7 @@ class JobPacks:
         self._next_pack_bytes = 0
         self._last_pack = b"", b""  # Its digest and content. All blobs of a small job are in one.
 
-    async def load_tables(self) -> None:
+    async def load_tables(self, is_required: bool = False) -> None:
         """Also finds the packs of a backup that was killed."""
         tables: dict[bytes, _Table] = {}
         for name in await self._archive.list_files(self._directory):
@@ -49,8 +50,8 @@ class JobPacks:
 
         async def load_table(pack: bytes) -> None:
             path = self._get_path(pack) + _TABLE_SUFFIX
-            if (data := remove_checksum(await self._archive.read_file(path))) is None:
-                content = await self._read_pack(pack)
+            if (data := remove_checksum(await self._archive.read_file(path, is_required))) is None:
+                content = await self._read_pack(pack, is_required)
                 data = remove_checksum(content[:-_LENGTH_BYTES][-int.from_bytes(content[-_LENGTH_BYTES:]) :])
                 if data and self._archive.is_writing:
                     await self._archive.write_file(path, add_checksum(data))
@@ -58,6 +59,7 @@ class JobPacks:
 
         await run_for_each(load_table, tables, _CONCURRENT_PACKS)
         self._tables = tables
+        self.has_deferred_tables = not (is_required or self._archive.is_writing or all(tables.values()))
         for table in tables.values():
             self.sizes |= table
 
@@ -141,7 +143,9 @@ class JobPacks:
     def _get_path(self, pack: bytes) -> str:
         return f"{self._directory}/{pack.hex()}"
 
-    async def _read_pack(self, pack: bytes) -> bytes:
+    async def _read_pack(self, pack: bytes, is_required: bool = True) -> bytes:
+        if not is_required:  # The cache must not keep the result of a read that was not retried.
+            return await self._archive.read_file(self._get_path(pack), is_required)
         if pack != self._last_pack[0]:
             self._last_pack = pack, await self._archive.read_file(self._get_path(pack))
         return self._last_pack[1]

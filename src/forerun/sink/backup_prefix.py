@@ -47,7 +47,7 @@ class BackupPrefix(BackupArchive):
         files = await self._prefix.join(directory).list_files()
         return sorted(files, key=lambda name: -files[name].modified_ns)
 
-    async def read_file(self, path: str) -> bytes:
+    async def read_file(self, path: str, is_required: bool = True) -> bytes:
         """A backup replaces a file that is not served, so only a restore waits for it as for an outage."""
         buffer = io.BytesIO()
         for _ in range(_MAX_READ_COUNT):
@@ -56,7 +56,7 @@ class BackupPrefix(BackupArchive):
             buffer, self.hashed_bytes = io.BytesIO(), self.hashed_bytes + info.size
             try:
                 with suppress(ObjectNotFoundError, PreconditionFailedError):
-                    timeout_s = UNREADABLE_TIMEOUT_S if self.is_writing else None
+                    timeout_s = UNREADABLE_TIMEOUT_S if self.is_writing else None if is_required else 0
                     if (await self._prefix.read_file(info, buffer, timeout_s)).hex() == info.sha256:
                         break
             except TransientS3Error:
