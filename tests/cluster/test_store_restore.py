@@ -5,6 +5,7 @@ import os
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from forerun.blobs.client import BlobClient
 from forerun.client.status import lookup
@@ -21,13 +22,14 @@ from forerun.sink.blob_protocol import (
     get_staging_bucket,
     get_submission_bucket,
 )
+from forerun.sink.records import PinSet
 from forerun.sink.restore import restore_sink
 from forerun.store.maintenance.retries import REPAIR_INTERVAL_S
 from forerun.store.recovery.salvage import SalvagedSink
 from tests.harness.backups import has_intact_blobs, load_saved_jobs, unpack_blobs
 from tests.harness.blob_files import corrupt_blobs, find_blob_path, make_reads_fail
 from tests.harness.coroutines import run_async, wait_until
-from tests.harness.stores import LogWriter, run_stores, serve_worker_blobs
+from tests.harness.stores import LogWriter, compile_job, run_stores, serve_worker_blobs
 from tests.harness.support import find_paths
 
 
@@ -134,6 +136,28 @@ async def test_backup_waits_for_no_other_file_system(tmp_path, monkeypatch):
         await cluster.submit_job("job")
         monkeypatch.delattr("os.sync")  # It blocks while any disk of the machine hangs.
         assert (await back_up_sink(cluster.client, tmp_path / "backup")).job_count == 1
+
+
+@run_async
+async def test_backup_adds_the_pins_that_an_earlier_release_omitted_from_an_ended_job(tmp_path, monkeypatch):
+    async def get_image_with_lost_pins(job_id, has_pin_sets=True):
+        return replace(await get_job_image(job_id, False), pin_sets={"": PinSet(None)} if has_pin_sets else {})
+
+    async with run_stores(tmp_path) as cluster:
+        client, root, pin_sets = cluster.client, tmp_path / "backup", {"": PinSet(bytes(range(16)))}
+        await cluster.submit_job("job")
+        await client.cancel_job("job")
+        image = await client.get_job_image("job")
+        await client.delete_job("job")
+        await client.restore_job(replace(image, pin_sets=pin_sets), [[]], compile_job("job").blobs)
+        with monkeypatch.context() as patch:
+            get_job_image = client.get_job_image
+            patch.setattr(client, "get_job_image", get_image_with_lost_pins)
+            await back_up_sink(client, root)
+
+        await back_up_sink(client, root)
+
+        assert [saved.image.pin_sets for saved, _, _ in await load_saved_jobs(root)] == [pin_sets]
 
 
 @run_async

@@ -176,9 +176,12 @@ class _BackupWriter:
             if (identity := identify_job(job)) in digests and not self._checker.get_damaged_digests(identity):
                 with suppress(InvalidInputError):  # _save_job handles a damaged backup and a deleted job.
                     saved = await read_saved_job(self._archive, digests[identity])
-                    image = await self._sink.get_job_image(job.id, False)
-                    if saved.job.state != "running" and image == replace(saved.image, pin_sets={}):
-                        unchanged.add(identity)  # Only a running job changes its pins.
+                    # Only a running job changes its pins, but an earlier release may not have saved them.
+                    lacks_pins = any(each.pins is None for each in saved.image.pin_sets.values())
+                    image = await self._sink.get_job_image(job.id, lacks_pins)
+                    expected_image = saved.image if lacks_pins else replace(saved.image, pin_sets={})
+                    if saved.job.state != "running" and image == expected_image:
+                        unchanged.add(identity)
 
         await run_for_each(compare_job, (job for job in jobs if job.state != "running"), CONCURRENT_READS)
         return unchanged
