@@ -401,7 +401,8 @@ class LineageChecker:
         for attempt in removed:
             if self._is_own(attempt.task) and attempt.has_error and not self.get_progress(attempt).has_mismatch:
                 self._count_error(attempt)
-            if attempt in failed and self._has_current_inputs(attempt):  # Otherwise it fails through omissions.
+            # Only a task with max_failed_inputs can fail through omissions in the event that supersedes its inputs.
+            if attempt in failed and (self._has_current_inputs(attempt) or not attempt.task.max_failed_inputs):
                 self._check_failure(attempt.task)
             elif self._is_own(attempt.task):
                 is_root = self.get_progress(attempt).has_mismatch or attempt.has_error or self._is_lost(attempt)
