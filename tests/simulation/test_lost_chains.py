@@ -4,6 +4,7 @@ import pytest
 
 from forerun.partition.commit.copier import MAX_BATCHES_IN_FLIGHT
 from tests.simulation.jobs import BLOB_BYTES, Program, make_command
+from tests.simulation.lineage_checks import LineageChecker
 from tests.simulation.scenarios import (
     add_wide_workers,
     count_attempts,
@@ -14,6 +15,7 @@ from tests.simulation.scenarios import (
     start_cluster,
     wait_for_rows,
 )
+from tests.simulation.trees import MISSING_VERSION
 
 STEP_COUNT, STEP_S = 5, 20
 
@@ -49,3 +51,23 @@ def test_lost_results_are_recomputed_before_their_turn_to_be_copied(monkeypatch)
     assert len(list_recomputed(job)) == 12 - MAX_BATCHES_IN_FLIGHT
     cluster.sink.storage.bytes_per_s = 1e9
     finish_job(cluster, job)
+
+
+@pytest.mark.parametrize(("absence_s", "expected_state"), [(STEP_COUNT * STEP_S, "succeeded"), (1000, "failed")])
+def test_early_recomputation_without_its_mount_waits_for_the_holders(absence_s, expected_state, monkeypatch):
+    if expected_state == "failed":  # The checker's model has no revocation for a lack of trees.
+        monkeypatch.setattr(LineageChecker, "_check_revocations", lambda *_: None)
+    cluster = start_cluster(make_workers(2), tick_interval_s=0.25)
+    program, ids = Program(duration_s=STEP_S, output_bytes=BLOB_BYTES), [f"step{n}" for n in range(STEP_COUNT)]
+    fields = {"group": "all", "mounts": ["/reference"]}
+    lines = [make_command(each, ids[:index][-1:], program, **fields) for index, each in enumerate(ids)]
+    job = cluster.submit_job([*lines, make_wide_consumer(ids[-1], group="all")])
+    wait_for_rows(cluster, [job[ids[-1]]], 200)
+    for worker in cluster.list_workers():
+        cluster.kill_node(worker.name)
+        cluster.loop.call_later(absence_s, cluster.start_node, worker.name, True, True)
+    add_wide_workers(cluster)
+    for worker in cluster.list_workers():
+        worker.executor.trees.mount_version = MISSING_VERSION
+    cluster.run_until(lambda: not job.is_running, timeout_s=300)
+    assert job.record.state == expected_state

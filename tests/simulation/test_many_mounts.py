@@ -1,8 +1,9 @@
 """Each sample may have a mount of its own."""
 
 from forerun.messages.trees import HoldTrees
+from forerun.scheduler.tool_shortages import MIN_REDO_S
 from forerun.trees.versions import TreeReport
-from tests.simulation.jobs import Program, make_command
+from tests.simulation.jobs import Program, make_command, make_synthetic
 from tests.simulation.line_counts import count_executed_lines
 from tests.simulation.lineage_checks import LineageChecker
 from tests.simulation.scenarios import finish_job, make_workers, start_cluster
@@ -86,3 +87,35 @@ def test_refused_mounts_fail_only_their_own_tasks_and_name_their_own_paths(monke
     cluster.run_for(5)
     assert sorted(each.message for each in job.list_failures()) == ["/samples/3 is refused", "/samples/5 is refused"]
     assert [task.id for task in job.tasks if not task.committed_attempt] == ["s0", "s3", "s5"]
+
+
+def test_each_mount_has_its_own_timeout_for_a_shortage():
+    def record_request(scheduler, message):
+        hold_requests.extend([(scheduler, message)] * isinstance(message, HoldTrees))
+        handle_message(scheduler, message)
+
+    def set_missing_mounts(*indices):
+        names = {f"/samples/{index}" for index in indices}
+        worker.executor.trees.get_own_version = lambda name: MISSING_VERSION if name in names else REFERENCE_VERSION
+        handle_message(*hold_requests[-1])  # A simulated worker reports its trees only on request.
+
+    cluster, hold_requests = start_cluster(make_workers(2), tick_interval_s=0.1), []
+    worker = cluster.nodes["worker-1"]
+    worker.executor.trees.has_space, handle_message = False, worker.handle_cache_message
+    worker.handle_cache_message = record_request
+    lines = []
+    for index, delay_s in enumerate([5, 100, 100, 100]):
+        lines.append(make_synthetic(f"delay{index}", sleep_ms=1000 * delay_s, publish=True))
+        lines.append(make_command(f"s{index}", [], Program(), after=[f"delay{index}"], mounts=[f"/samples/{index}"]))
+    job = cluster.submit_job(lines)
+    cluster.run_for(3)
+    set_missing_mounts(0)
+    cluster.run_until(job.get_failures)
+
+    set_missing_mounts(0, 1, 2, 3)
+    cluster.run_until(lambda: all(job[f"delay{index}"].committed_attempt for index in range(4)), 1000)
+    cluster.run_for(MIN_REDO_S / 2)
+    assert list(job.get_failures()) == ["s0"]
+    set_missing_mounts(0, 1, 2)
+    cluster.run_until(lambda: not job.is_running, 1000)
+    assert sorted(job.get_failures()) == ["s0", "s1", "s2"] and job["s3"].committed_attempt

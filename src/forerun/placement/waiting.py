@@ -68,20 +68,21 @@ class WaitingQueue:
         """A retry gets its preferred memory as far as two domains have it on workers that can or will run it."""
         if requirements.preferred_memory_mb <= requirements.memory_mb:
             return requirements.memory_mb
-        mounts = self._merge_mounts(job_key, requirements)
+        mounts = self.merge_mounts(job_key, requirements.mounts)
         size = Size(requirements.cpus, 0, mounts, self._size_classes.select_resources(requirements))
         if (key := (job_key, size)) not in self._memory_limits_mb:
             self._memory_limits_mb[key] = find_pair_memory_mb(self._list_prospective(*key))
         return max(requirements.memory_mb, min(requirements.preferred_memory_mb, self._memory_limits_mb[key]))
 
     def find_class(self, job_key: int, requirements: Requirements) -> Size:
-        mounts = self._merge_mounts(job_key, requirements)
+        mounts = self.merge_mounts(job_key, requirements.mounts)
         return self._size_classes.find_class(requirements, self.grant_memory(job_key, requirements), mounts)
 
-    def _merge_mounts(self, job_key: int, requirements: Requirements) -> tuple[str, ...]:
-        if requirements.mounts and (classes := self._mount_classes.get(job_key)):
-            return tuple(sorted({classes.get(name, name) for name in requirements.mounts}))
-        return requirements.mounts
+    def merge_mounts(self, job_key: int, mounts: tuple[str, ...]) -> tuple[str, ...]:
+        """Return the mounts of the size class of a task with mounts."""
+        if mounts and (classes := self._mount_classes.get(job_key)):
+            return tuple(sorted({classes.get(name, name) for name in mounts}))
+        return mounts
 
     def _find_key(self, partition_key: PartitionKey, role: int, domain: str, requirements: Requirements) -> SubqueueKey:
         job_key = partition_key.job_key

@@ -1,11 +1,12 @@
 """Fails the commands whose trees are refused, or which fewer than two failure domains can provide."""
 
 from collections.abc import Iterable
-from itertools import groupby, islice
+from functools import cache
+from itertools import chain, groupby, islice
 from operator import attrgetter
 
 from forerun.costs.waiting import compute_max_wait_s
-from forerun.messages.worker import AUDIT, PartitionKey
+from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
 from forerun.partition.introspection import estimate_verified_work_s
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import CLOSED, Attempt
@@ -17,7 +18,11 @@ from forerun.text import MAX_NAME_COUNT
 
 MIN_REDO_S = 30.0  # Even a job without results takes an operator this long to resume.
 
-_StartTimes = dict[Size | str, float]  # By a class of tasks without enough workers, or by a disputed large file.
+# By a class of tasks without enough workers, or by a disputed large file. The class has its tasks' own mounts,
+# because those that are merged in a size class may have been lost at different times.
+_StartTimes = dict[Size | str, float]
+
+_get_mounts = attrgetter("requirements.mounts")
 
 
 class ToolShortages:
@@ -41,19 +46,37 @@ class ToolShortages:
         """Return when each of the partition's shortages began."""
         earlier, waiting = self._start_times.get(reactor.key, {}), self._tables.executions.waiting
         keys = [key for key in waiting.list_keys() if key.partition_key == reactor.key]
-        start_times = _StartTimes()
-        for size in sorted({*(key.size for key in keys), *(each for each in earlier if isinstance(each, Size))}):
-            is_failing, domain_count = bool(tools.find_refusal(size.mounts, peers)), 0
-            if not is_failing and (domain_count := self._count_domains(reactor.key, tools, size, peers)) < 2:
-                start_times[size] = earlier.get(size, now)
-                is_failing = self._has_waited(reactor, now - start_times[size])
-            for key in keys if is_failing else ():
-                if key.size == size and not (key.role > AUDIT and domain_count):
-                    attempts = [each for each in waiting.get_subqueue(key) if each.awaits_result(key.role)]
-                    _fail_for_trees(reactor, attempts, tools, peers)
-            for key in waiting.count_ready(reactor) if is_failing else ():
+        start_times, own_sizes = _StartTimes(), dict[Size, set[Size]]({key.size: set() for key in keys})
+        for each in earlier:
+            if isinstance(each, Size):
+                size = each._replace(mounts=waiting.merge_mounts(reactor.key.job_key, each.mounts))
+                own_sizes.setdefault(size, set()).add(each)
+        has_waited = cache(lambda start_time: self._has_waited(reactor, now - start_time))
+        for size in sorted(own_sizes):
+            is_refused, domain_count, expired_mounts = bool(tools.find_refusal(size.mounts, peers)), 0, set()
+            if not is_refused and (domain_count := self._count_domains(reactor.key, tools, size, peers)) < 2:
+                queued = chain.from_iterable(waiting.get_subqueue(key) for key in keys if key.size == size)
+                for each in own_sizes[size] | {size._replace(mounts=each) for each in set(map(_get_mounts, queued))}:
+                    start_times[each] = earlier.get(each, now)
+                    if has_waited(start_times[each]):
+                        expired_mounts.add(each.mounts)
+            if not (is_refused or expired_mounts):
+                continue
+            # The absent holders of an output may also be the only workers that have the trees to recompute it.
+            expects_holders = not is_refused and now < reactor.parts.recovery.absent.return_deadline + MIN_REDO_S
+            attempts: list[Attempt] = []
+            for key in keys:
+                is_deferred = (key.role > AUDIT and domain_count) or (key.role == RECOMPUTE and expects_holders)
+                if key.size == size and not is_deferred:
+                    attempts += [each for each in waiting.get_subqueue(key) if each.awaits_result(key.role)]
+            for key in waiting.count_ready(reactor):
                 if key.size == size:
-                    _fail_for_trees(reactor, reactor.launch_attempts(MAX_UNFIT_COUNT, now, key), tools, peers)
+                    attempts += (launched := reactor.launch_attempts(MAX_UNFIT_COUNT, now, key))
+                    if not is_refused:
+                        unexpired = [each for each in launched if _get_mounts(each) not in expired_mounts]
+                        waiting.add_executions(unexpired, PRIMARY, "")
+            attempts = [each for each in attempts if is_refused or _get_mounts(each) in expired_mounts]
+            _fail_for_trees(reactor, attempts, tools, peers)
         for file in tools.pins.disputes:
             if len({each.domain for each in peers.values()}) < 2 or not tools.pins.is_deadlocked(file, peers):
                 continue
@@ -86,7 +109,7 @@ class ToolShortages:
 
 def _fail_for_trees(reactor: PartitionReactor, attempts: list[Attempt], tools: JobTools, peers: Peers) -> None:
     """The tasks of one size class may have different mounts, and each error names the task's own."""
-    for mounts, run in groupby(attempts, attrgetter("requirements.mounts")):
+    for mounts, run in groupby(attempts, _get_mounts):
         if not (message := tools.find_refusal(mounts, peers)):
             details = "\n".join(islice(tools.describe_obstacles(mounts, peers), MAX_NAME_COUNT))
             message = f"Fewer than two failure domains have the job's version of its tools.\n{details}"

@@ -29,6 +29,7 @@ class AbsentOutputs:
         instructions: Instructions,
     ) -> None:
         self.awaited: dict[int, RedoCost] = {}  # By vertex.
+        self.return_deadline = -inf  # Until then, the holders of outputs that are recomputed early are still expected.
         self._partition_count = partition_count
         self._tasks = tasks
         self._outputs = outputs
@@ -70,6 +71,7 @@ class AbsentOutputs:
                 max_wait_s = max(max_wait_s, min(self._returned_at - since, work_s))
                 if now <= max(since, self._returned_at) + max_wait_s:
                     continue
+                self.return_deadline = max(self.return_deadline, max(since, self._returned_at) + cost.path_s)
                 if is_pooled:
                     self._lost_until, is_in_vain = since, True
             lost.append(vertex)
