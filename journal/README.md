@@ -47,6 +47,7 @@ places where the manual promised less than the README.
 - [Work that survives faults](adoption.md)
 - [A takeover that does not block the event loop](sliced-adoption.md)
 - [Schedulers after a cold start of the stores](cold-start-of-schedulers.md)
+- [Bounded work on a fleet of 600 workers](fleet-size.md)
 - [Thousands of appends and jobs](many-appends.md)
 - [Workers grant their capacity](slot-grants.md)
 - [Sharing workers among schedulers](worker-sharing.md)
@@ -180,6 +181,7 @@ places where the manual promised less than the README.
 - [Where the time of `panel` goes, and the order `groups`](panel-night.md)
 - [The last tenth of `panel`](panel-tail.md)
 - [Where the time of the full night goes](full-night.md)
+- [The full night on 600 workers](full-night-0.6.0.md)
 - [The central nodes at the full night's rate](central-limits.md)
 - [The promise check of the durable frontier](promise-check-frontier.md)
 - [The promise check of the bucket, sources and expiry](promise-check-objects.md)
