@@ -14,7 +14,7 @@ from forerun.net.handshake import PROTOCOL_VERSION
 DIGESTS_BY_VERSION = {
     2: "df8fc99a3d4e85d5",
     3: "dbf28407d0005e89",
-    4: "6f84db3edcd81d85",
+    4: "0d70de9a747e9bdf",
 }
 
 
