@@ -17,9 +17,9 @@ All stores lose power at 185 s, for 8 s. A machine with two schedulers is cut of
 | A store's main process before the faults, cores | Not recorded | 0.52 to 0.84 | 0.62 to 0.90 | 0.5 |
 | The same after them | 0.9 to 1.4 | 0.7 to 1.3 | 0.6 to 1.2 | |
 | A scheduler, cores | 0.76 | 0.71 | 0.73 | |
-| Claims after the power loss, of 32 partitions | 167 | 32 | 32 | |
+| Claims after the power loss, of 32 partitions | 165 | 32 | 32 | |
 | Event loops blocked for over 1 s | 24, up to 2.8 s | None | None | None |
-| Partitions that live schedulers lost | At least 5 | None | None | None |
+| Live schedulers that were expired later | At 230 and 415 s | None | None | None |
 | From the stores' start until a majority is ready, s | About 11 | 7 | 14 | |
 | From then until commits have their earlier rate, s | About 20 | 9 | 5 | 5 |
 | The cut-off machine | Two partitions unloaded after 9 s | No visible dip | Claimed after 2.5 s; one second of few commits | 3 s |
