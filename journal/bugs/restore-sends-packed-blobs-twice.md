@@ -6,4 +6,7 @@
 
 **Fix.** A restore sends every blob once. Submissions and commits still send their metadata to both stores at once.
 
+**Cost.** The second store's copy follows the upload. On loopback, where the client's link is no limit, `python -m benchmarks.backup --small-count 30000 --to-directory` restores in 10.0 and 14.1 s, against 7.7 and 12.1 s side by side.
+The client uses 1.8 and 1.9 CPU seconds instead of 2.3 and 2.7. The machine was busy (load 65), with the data on tmpfs.
+
 **Test.** `test_restore_sends_each_blob_once` in `tests/cluster/test_store_restore.py`, with its earlier sizes.
