@@ -34,3 +34,15 @@ Before each, `python -m benchmarks.outputs --files 150 --bucket` measured what [
 | Restore | 586 to 589 | 451 to 487 |
 
 An export takes 13 s of the client's CPU instead of 1 s, and stays above 600 MB/s. `panel` from a bucket to a bucket was not timed.
+
+## With the fixes of the limits
+
+`panel` was timed alternately again, with correct ledgers. The parentheses give the seconds that the CPUs waited for their host.
+
+| | Before | With the fixes |
+| --- | --- | --- |
+| An otherwise idle machine; 9b454f4a and 89a6d6c6 | 173.5 (160), 157.7 (2), 159.4 (7) | 178.7 (143), 160.0 (50), 289.3 (1,159) |
+| A slower one; 8c98e6bd, and 3e9c0072 or 6ff9da31 | 172.1, 170.8 | 186.2 and 192.3 while tests ran beside them; 167.4 alone |
+
+The runs without contention show no loss above 3%, but there is only one on each machine, so this does not establish it. Tests ran beside a part of the second row's earlier version too.
+On the first machine the stores used 74 to 79 CPU seconds instead of 111 to 122, and the schedulers 170 to 180 instead of 155 to 172, in the first two pairs.
