@@ -173,6 +173,11 @@ def encode_committed_bitmap(reactor: PartitionReactor, includes_verified: bool) 
     return encode_task_bitmap(reactor.parts.tasks, [states.COMMITTED, *[states.VERIFIED] * includes_verified])
 
 
+def get_return_deadline(reactor: PartitionReactor) -> float:
+    """Return the time until which the absent holders of outputs that are being recomputed are still expected."""
+    return reactor.parts.recovery.absent.return_deadline
+
+
 def estimate_verified_work_s(reactor: PartitionReactor) -> float:
     """Return the slot-seconds of the verified and the committed tasks."""
     tasks = reactor.parts.tasks

@@ -7,7 +7,7 @@ from operator import attrgetter
 
 from forerun.costs.waiting import compute_max_wait_s
 from forerun.messages.worker import AUDIT, PRIMARY, RECOMPUTE, PartitionKey
-from forerun.partition.introspection import estimate_verified_work_s
+from forerun.partition.introspection import estimate_verified_work_s, get_return_deadline
 from forerun.partition.reactor import PartitionReactor
 from forerun.partition.state.attempts import CLOSED, Attempt
 from forerun.placement.dispatcher import MAX_UNFIT_COUNT
@@ -63,7 +63,7 @@ class ToolShortages:
             if not (is_refused or expired_mounts):
                 continue
             # The absent holders of an output may also be the only workers that have the trees to recompute it.
-            expects_holders = not is_refused and now < reactor.parts.recovery.absent.return_deadline + MIN_REDO_S
+            expects_holders = not is_refused and now < get_return_deadline(reactor) + MIN_REDO_S
             attempts: list[Attempt] = []
             for key in keys:
                 is_deferred = (key.role > AUDIT and domain_count) or (key.role == RECOMPUTE and expects_holders)
